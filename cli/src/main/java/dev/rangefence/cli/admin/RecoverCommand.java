@@ -28,7 +28,9 @@ public final class RecoverCommand extends TargetedCommand {
 
   @Option(
       names = "--without-missing",
-      description = "Go on without storage groups that do not answer. Their keys are lost.")
+      description =
+          "Go on without storage groups or PostgreSQL servers that do not answer. What only they"
+              + " have is lost.")
   private boolean withoutMissing;
 
   @Override
@@ -48,16 +50,25 @@ public final class RecoverCommand extends TargetedCommand {
         Make sure that no other controllers of this cluster are running.\
         """
             .formatted(empty ? "empty, but storage holds data" : "older than storage"));
+    if (withoutMissing) {
+      System.out.println(
+          "On PostgreSQL, writes that only a server which does not answer has are lost for good.");
+    }
     if (!confirmed()) {
       throw new CommandFailure(Exit.REFUSED, "nothing was changed; answer 'yes', or give --yes");
     }
-    CompletableFuture<Void> recovering = admin.withTimeout(LIMIT).recover();
+    CompletableFuture<Void> recovering = recover(admin);
     StorageLosses losses = new StorageLosses(target.storage(), withoutMissing, this::confirmed);
     losses.settleDuring(recovering);
     // The request may have run out of time while a question was open.
-    (losses.hasAsked() ? admin.withTimeout(LIMIT).recover() : recovering).join();
+    (losses.hasAsked() ? recover(admin) : recovering).join();
     awaitOwners(admin);
     System.out.println("the controllers were rebuilt from storage" + losses.summary());
+  }
+
+  private CompletableFuture<Void> recover(AdminClient admin) {
+    AdminClient patient = admin.withTimeout(LIMIT);
+    return withoutMissing ? patient.recoverWithoutMissing() : patient.recover();
   }
 
   /** A local controller stays down after it has been wiped. */

@@ -5,12 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.history.CommitMark;
-import dev.rangefence.store.history.Sighting;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -22,11 +18,6 @@ import java.util.stream.IntStream;
  */
 final class OtherPrimaries {
   private static final long PAUSE_SECONDS = 1;
-
-  /** Only the admitted instance takes writes, so a copy with the same admission has no others. */
-  private static final Comparator<CommitMark> BY_PROGRESS =
-      Comparator.comparingLong(CommitMark::lastAdmission)
-          .thenComparingLong(mark -> CommitMark.NONE.commitsBehind(mark));
 
   private final Hosts hosts;
   private final Runnable reconnect;
@@ -64,37 +55,18 @@ final class OtherPrimaries {
     return found.completeOnTimeout(false, PAUSE_SECONDS, SECONDS);
   }
 
-  /** Yields the mark of the primary that it has turned to, or none if it had no choice. */
-  CompletableFuture<CommitMark> turnToLatest(ClusterId id) {
-    if (hosts.count() == 1) {
-      return completedFuture(CommitMark.NONE);
-    }
-    List<CompletableFuture<CommitMark>> answers =
-        IntStream.range(0, hosts.count())
-            .mapToObj(host -> CompletableFuture.supplyAsync(() -> markOf(host, id), threads))
-            .toList();
-    return CompletableFuture.supplyAsync(
-        () -> {
-          List<CommitMark> marks = answers.stream().map(CompletableFuture::join).toList();
-          CommitMark latest = Collections.max(marks, BY_PROGRESS);
-          if (latest.lastAdmission() > 0) {
-            hosts.startWith(marks.indexOf(latest));
-            reconnect.run();
-          }
-          return latest;
-        },
-        threads);
-  }
-
-  private CommitMark markOf(int host, ClusterId id) {
-    try (Connection connection = hosts.connectTo(host)) {
-      SessionSettings.apply(connection);
-      return History.lookOnce(connection, id) instanceof Sighting.Instance found
-          ? found.mark()
-          : CommitMark.NONE;
-    } catch (SQLException downOrAStandby) {
-      return CommitMark.NONE;
-    }
+  /** Asks every host, and turns to the only primary that can have the commits of all. */
+  CompletableFuture<HostSurvey> turnToLatest(ClusterId id) {
+    return HostSurvey.take(hosts, id, threads)
+        .thenApply(survey -> {
+          survey
+              .candidate()
+              .ifPresent(host -> {
+                hosts.startWith(host);
+                reconnect.run();
+              });
+          return survey;
+        });
   }
 
   private void ask(

@@ -7,6 +7,7 @@ import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.history.Choice;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
@@ -188,19 +189,11 @@ public final class PostgresStorage implements ExternalStorage {
         });
   }
 
-  /** One failed login may lead back to another host, so the look is checked. */
-  CompletableFuture<Sighting> lookAtLatest() {
+  CompletableFuture<Choice> lookAtLatest() {
     ClusterId id = tie.id();
     return others
         .turnToLatest(id)
-        .thenCompose(latest ->
-            inspect(id)
-                .thenApply(seen ->
-                    seen instanceof Sighting.Instance found
-                            && found.mark().commitsBehind(latest) > 0
-                            && found.mark().lastAdmission() <= latest.lastAdmission()
-                        ? new Sighting.Unreachable("the latest primary has stopped answering")
-                        : seen));
+        .thenCompose(survey -> inspect(id).thenApply(survey::compareWith));
   }
 
   /**

@@ -25,6 +25,7 @@ import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.WriteResult.Reason;
+import dev.rangefence.store.history.Choice;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.RestorableStore;
@@ -163,7 +164,7 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
-  public CompletableFuture<Sighting> lookAtLatest() {
+  public CompletableFuture<Choice> lookAtLatest() {
     return storage.lookAtLatest().thenApplyAsync(seen -> seen, loop);
   }
 

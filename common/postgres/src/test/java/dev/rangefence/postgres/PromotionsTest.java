@@ -10,6 +10,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.history.Choice;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a standby can vouch for (H6), and what a primary may still say once it has a rival (H7). */
 @Timeout(120)
@@ -118,7 +118,8 @@ class PromotionsTest {
 
     try (Node empty = new Node(both())) {
       assertThat(empty.look()).isNotEqualTo(begun);
-      Servers.await(() -> empty.await(RestorableStore::lookAtLatest).equals(begun));
+      assertThatNothingDisputes(choiceOf(empty), ((Instance) begun).id());
+      assertThat(empty.look()).isEqualTo(begun);
     }
   }
 
@@ -126,12 +127,12 @@ class PromotionsTest {
   void ofTwoWithTheSameAdmissionTheyTakeTheOneWithMoreCommits() {
     assertThat(admit()).isInstanceOf(Instance.class);
     promoteOnceCaughtUp();
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
 
-    assertThatEmptyControllersTakeThePrimaryAfterAWrite();
+    assertThatNothingDisputes(choiceAt(standbyFirst()), node.instance().id());
   }
 
   @Test
-  @ExpectedToFail("the start of a life counts as an admission, though the cluster never used it")
   void norDoTheyTakeOneWhoseLifeWasGivenUp() {
     assertThat(admit()).isInstanceOf(Instance.class);
     promoteOnceCaughtUp();
@@ -139,26 +140,77 @@ class PromotionsTest {
       long promoted = leader.instance().id();
       leader.await(s -> s.beginLife(promoted, 9, new Token(9)));
     }
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
 
-    assertThatEmptyControllersTakeThePrimaryAfterAWrite();
+    assertThat(choiceAt(standbyFirst()).ahead()).containsExactly(nameOf(primary));
+
+    standby.close();
+    Choice left = choiceAt(standbyFirst());
+    assertThat(((Instance) left.found()).id()).isEqualTo(node.instance().id());
+    assertThat(left.ahead()).isEmpty();
+    assertThat(left.unheard()).containsOnlyKeys(nameOf(standby));
+  }
+
+  @Test
+  void norOneWhoseStandbyHasMore() throws IOException {
+    primary.backUpTo(folder.resolve("backup"), false);
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+    awaitReplay();
+    assertThatNothingDisputes(choiceAt(standbyFirst()), node.instance().id());
+
+    primary.close();
+    primary = Servers.start(folder.resolve("backup"));
+
+    assertThat(choiceAt(both()).ahead()).containsExactly(nameOf(standby));
+  }
+
+  @Test
+  void theyMissAPrimaryThatIsDownWhetherOrNotItIsNamed() {
+    assertThat(admit()).isInstanceOf(Instance.class);
+    promoteOnceCaughtUp();
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+    primary.close();
+
+    assertThat(choiceAt(both()).unheard()).containsOnlyKeys(nameOf(primary));
+    assertThat(choiceAt(standby.url()).unheard()).containsOnlyKeys("a standby or former primary");
+
+    standby.sql("set rangefence.guarded = yes; update rangefence.meta set had_standby = false");
+    assertThat(choiceAt(standby.url()).unheard()).isEmpty();
   }
 
   private void promoteOnceCaughtUp() {
-    String written = primary.sql("select pg_current_wal_flush_lsn()");
-    Servers.await(
-        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
+    awaitReplay();
     standby.promote();
   }
 
-  private void assertThatEmptyControllersTakeThePrimaryAfterAWrite() {
-    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
-    try (Node empty = new Node(standbyFirst())) {
-      Sighting taken = empty.await(RestorableStore::lookAtLatest);
-      while (taken instanceof Sighting.Unreachable) {
-        taken = empty.await(RestorableStore::lookAtLatest);
-      }
-      assertThat(((Instance) taken).id()).as("the instance taken").isEqualTo(node.instance().id());
+  private void awaitReplay() {
+    String written = primary.sql("select pg_current_wal_flush_lsn()");
+    Servers.await(
+        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
+  }
+
+  private static Choice choiceAt(String url) {
+    try (Node empty = new Node(url)) {
+      return choiceOf(empty);
     }
+  }
+
+  private static Choice choiceOf(Node empty) {
+    Choice choice = empty.await(RestorableStore::lookAtLatest);
+    while (choice.found() instanceof Sighting.Unreachable) {
+      choice = empty.await(RestorableStore::lookAtLatest);
+    }
+    return choice;
+  }
+
+  private static void assertThatNothingDisputes(Choice choice, long instance) {
+    assertThat(((Instance) choice.found()).id()).as("the instance taken").isEqualTo(instance);
+    assertThat(choice.ahead()).isEmpty();
+    assertThat(choice.unheard()).isEmpty();
+  }
+
+  private static String nameOf(LocalPostgres server) {
+    return "127.0.0.1:" + server.port();
   }
 
   private String standbyFirst() {

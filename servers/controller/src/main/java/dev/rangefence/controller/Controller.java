@@ -301,7 +301,12 @@ public final class Controller {
   private CompletableFuture<AdminMessage> carryOut(AdminMessage request) {
     StorageWitness leading = witness;
     Halt halt = halt();
-    if (request instanceof AdminMessage.Recover(boolean confirmed)
+    if (request instanceof AdminMessage.RecoverWithoutMissing) {
+      if (leading != null) {
+        leading.databaseCheck().consentToMissing();
+      }
+      return carryOut(new AdminMessage.Recover(true));
+    } else if (request instanceof AdminMessage.Recover(boolean confirmed)
         && (leading != null || (halt != null && leaderHint() == null))) {
       return completedFuture(recover(confirmed, leading, halt));
     } else if (leading == null) {
@@ -342,7 +347,7 @@ public final class Controller {
           ? new Done()
           : new Refused("the controllers agree with storage, so there is nothing to recover");
     } else if (!halt.isRecoverable()
-        || (leading != null && leading.databaseCheck().objection() != null)) {
+        || (leading != null && leading.databaseCheck().refuses(confirmed))) {
       return new Refused(advise(halt));
     } else if (!confirmed) {
       return new AdminMessage.Unsound(halt == Halt.STATE_LOST);

@@ -1,5 +1,6 @@
 package dev.rangefence.controller;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Interval;
@@ -8,6 +9,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ForwardingStore;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.history.Choice;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.RestorableStore;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A database's history, with a slot for writes, one for admissions, and no data. It fails the test
@@ -28,6 +31,8 @@ import java.util.function.Supplier;
 final class FakeDatabase {
   private final Map<String, Client> clients = new HashMap<>();
   private long instance = 1;
+  private List<String> ahead = List.of();
+  private Map<String, String> unheard = Map.of();
   private long lineage = 1;
   private long life;
   private long commits;
@@ -82,6 +87,16 @@ final class FakeDatabase {
     instance++;
     lineage++;
     awaited = false;
+  }
+
+  /** These other hosts of the address do not answer from now on, and the rest do. */
+  void silence(String... hosts) {
+    unheard = Stream.of(hosts).collect(toMap(host -> host, _ -> "it is down"));
+  }
+
+  /** These other hosts have commits that this database lacks from now on, and the rest none. */
+  void divergeFrom(String... hosts) {
+    ahead = List.of(hosts);
   }
 
   void failOverToASynchronousStandby() {
@@ -169,8 +184,8 @@ final class FakeDatabase {
     }
 
     @Override
-    public CompletableFuture<Sighting> lookAtLatest() {
-      return look();
+    public CompletableFuture<Choice> lookAtLatest() {
+      return look().thenApply(seen -> new Choice(seen, "db1", ahead, unheard));
     }
 
     @Override

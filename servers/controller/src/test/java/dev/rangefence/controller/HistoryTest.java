@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -399,20 +400,99 @@ class HistoryTest {
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
-  @Test
-  @ExpectedToFail("the controllers' disks and the servers' memory were all that knew of the commit")
-  void aRecoveryNoticesALossThoughEveryServerHasRestarted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveryWaitsForASilentHostThoughEveryServerHasRestarted(boolean givenUp) {
     start(1);
-    loseControllers(() -> {
-      cluster.owners.values().forEach(each -> each.process.crash());
+    Runnable bringBack = database.copy();
+    loseControllersAndServers(() -> {
       database.rollBack(1);
       database.failOver();
+      database.silence("db2");
+    });
+
+    assertRecoveryStops(cluster.admin.recover(), "db2 (it is down)");
+
+    if (givenUp) {
+      database.forgiveLoss();
+      cluster.await(cluster.admin.diagnose()); // The command asks this first.
+      cluster.await(cluster.admin.recoverWithoutMissing());
+    } else {
+      bringBack.run();
+      database.silence();
+    }
+    cluster.runFor(seconds(25));
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  @Test
+  void aConsentCoversNeitherABriefSilenceNorOneAfterItsCommand() {
+    start(1);
+    loseControllersAndServers(() -> database.silence("db2"));
+    var consenting = cluster.admin.withTimeout(seconds(20)).recoverWithoutMissing();
+    cluster.runFor(seconds(9));
+    database.silence("db2", "db3");
+    cluster.runFor(seconds(8));
+    database.silence("db2");
+    cluster.runFor(seconds(30));
+
+    assertThat(consenting).isCompletedExceptionally();
+    assertRecoveryStops(cluster.admin.recover(), "db2 (it is down)");
+  }
+
+  @Test
+  void norALossThatALiveServerKnowsOf() {
+    start(1);
+    loseControllers(() -> {
+      database.rollBack(1);
+      database.silence("db2");
+    });
+
+    assertRecoveryStops(cluster.admin.recoverWithoutMissing(), "accept-loss");
+
+    assertThat(acceptLoss()).isEqualTo(1);
+    cluster.runFor(seconds(25));
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  @Test
+  void norAHostThatAnswersWithOtherCommits() {
+    start(1);
+    loseControllersAndServers(() -> database.divergeFrom("db2"));
+
+    assertRecoveryStops(cluster.admin.recoverWithoutMissing(), "db1 lacks commits of db2");
+
+    database.divergeFrom();
+    cluster.runFor(seconds(25));
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("every disk and every memory that knew of the commit is gone")
+  void aRecoveryNoticesARollbackThoughEveryServerHasRestarted() {
+    start(1);
+    loseControllersAndServers(() -> {
+      database.rollBack(1);
       database.forgiveLoss(); // Or the fake itself would stop the recovery.
-      List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
     });
 
     assertThatThrownBy(() -> cluster.await(cluster.admin.recover()))
         .hasMessageContaining("accept-loss");
+  }
+
+  private void assertRecoveryStops(CompletableFuture<Void> recovery, String why) {
+    assertThatThrownBy(() -> cluster.await(recovery)).hasMessageContaining(why);
+    cluster.runFor(seconds(30));
+    assertThatThrownBy(cluster::status).hasMessageContaining(why);
+    assertThat(ControlPlane.WATCHED).allMatch(position -> cluster.ownerAt(position) == null);
+  }
+
+  private void loseControllersAndServers(Runnable meanwhile) {
+    loseControllers(() -> {
+      cluster.owners.values().forEach(each -> each.process.crash());
+      meanwhile.run();
+      List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
+    });
   }
 
   private void loseControllers(Runnable meanwhile) {

@@ -20,10 +20,10 @@ public interface RestorableStore extends Store {
   CompletableFuture<Sighting> look();
 
   /**
-   * Like {@link #look}, for controllers that have no mark. Of several primaries it turns to the one
-   * that was admitted last (H9), and so it waits for every named host to answer or fail.
+   * Like {@link #look}, for controllers that have no mark. It turns to the primary that has come
+   * furthest and compares every named host with it (H9), so it waits for each to answer or fail.
    */
-  CompletableFuture<Sighting> lookAtLatest();
+  CompletableFuture<Choice> lookAtLatest();
 
   /**
    * Makes a commit on {@code instance}, which is in life {@code life}, that no other copy has (H2).

@@ -199,6 +199,11 @@ public final class AdminClient implements AutoCloseable {
     return order(new AdminMessage.Recover(true));
   }
 
+  /** Like {@link #recover}, but gives up what only silent servers of the database have (H9). */
+  public CompletableFuture<Void> recoverWithoutMissing() {
+    return order(new AdminMessage.RecoverWithoutMissing());
+  }
+
   @Override
   public void close() {
     caller.close();

@@ -95,6 +95,13 @@ public sealed interface AdminMessage {
   @Tag(11)
   record Recover(boolean confirmed) implements AdminMessage {}
 
+  /**
+   * A confirmed {@link Recover} that goes on without the database's servers that do not answer. It
+   * counts only while it is repeated.
+   */
+  @Tag(26)
+  record RecoverWithoutMissing() implements AdminMessage {}
+
   /** The controllers are empty, or else older than storage. */
   @Tag(39)
   record Unsound(boolean empty) implements AdminMessage {}

@@ -1,32 +1,51 @@
 package dev.rangefence.controller.witness;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
+import dev.rangefence.store.history.Choice;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the database on which a recovery may go on (H9). The controllers have lost their mark, but
- * the cache servers have theirs. This must come before the fence, since that is a commit, and would
- * take the count of one that is missing.
+ * the cache servers may have theirs, and each of the database's servers has its own. This must come
+ * before the fence, since that is a commit, and would take the count of one that is missing.
  */
 public final class DatabaseCheck {
+  private static final Logger LOG = System.getLogger(DatabaseCheck.class.getName());
+
   /** A cache server greets the controllers in turn, and waits up to 3 s for a dead one. */
   private static final Duration LISTENING = Duration.ofSeconds(5);
 
   private static final Duration PAUSE = Duration.ofMillis(500);
+
+  /** A server that only restarts is not one that the operator meant to give up. */
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
+  /** The command repeats its consent while it runs. */
+  private static final Duration CONSENT = Duration.ofSeconds(3);
 
   private final LeaderTerm term;
   private CommitMark heard = CommitMark.NONE;
   private @Nullable Instance lacking;
   private long lossAcceptedOn = Instance.NONE.id();
   private volatile @Nullable String objection;
+  private boolean consentWouldDo;
+  private @Nullable Long consentNanos;
+  private boolean disputed;
+  private Set<String> unheard = Set.of();
+  private long unheardSinceNanos;
 
   DatabaseCheck(LeaderTerm term) {
     this.term = term;
@@ -37,9 +56,19 @@ public final class DatabaseCheck {
     heard = heard.max(mark);
   }
 
-  /** What the recovery waits for, if the database lacks commits. For any thread. */
+  /** What the recovery waits for, if the database lacks commits or may. For any thread. */
   public @Nullable String objection() {
     return objection;
+  }
+
+  /** The operator gives up what only the servers that do not answer have. */
+  public void consentToMissing() {
+    consentNanos = term.nanos();
+  }
+
+  /** Whether to answer a request to recover with the objection. Consent may follow a question. */
+  public boolean refuses(boolean confirmed) {
+    return objection != null && !(consentWouldDo && (!confirmed || hasConsent()));
   }
 
   /** Null if there is no such loss. Otherwise it says how large it is, or gives it up. */
@@ -62,9 +91,10 @@ public final class DatabaseCheck {
     return instance;
   }
 
-  /** Fails if no database can be seen, and waits while the one that can lacks commits. */
+  /** Fails if no database can be seen, and waits while the one that can lacks commits or may. */
   CompletableFuture<Instance> run(RestorableStore database) {
     CompletableFuture<Instance> fit = new CompletableFuture<>();
+    unheard = Set.of(); // They may have answered since an earlier run.
     term.after(LISTENING, () -> look(database, fit));
     return fit;
   }
@@ -74,12 +104,14 @@ public final class DatabaseCheck {
     database
         .lookAtLatest()
         .thenAcceptAsync(
-            seen -> {
+            choice -> {
               noteLoss(null, null);
+              noteUnheard(choice.unheard().keySet());
+              Sighting seen = choice.found();
               if (!(seen instanceof Instance found)) {
                 fit.completeExceptionally(
                     new IllegalStateException("the database cannot be used: " + seen));
-              } else if (isFit(found, wanted)) {
+              } else if (isFit(choice, found, wanted)) {
                 // The next leader may first meet a former primary, and must know better.
                 term.commit(new Command.RaiseMark(found.mark().ofLastAdmission()))
                     .thenRun(() -> fit.complete(found));
@@ -90,17 +122,65 @@ public final class DatabaseCheck {
             term::soon);
   }
 
-  private boolean isFit(Instance found, CommitMark wanted) {
-    Sighting compared = found.inLifeOf(wanted);
-    String lacks = found.id() == lossAcceptedOn ? null : compared.objection(wanted);
+  private boolean isFit(Choice choice, Instance found, CommitMark wanted) {
+    // A standby may show a commit a moment before its primary does, so one look refuses no command.
+    boolean disputedBefore = disputed;
+    disputed = !choice.ahead().isEmpty();
+    if (disputed) {
+      noteLoss(null, disputedBefore ? describeDispute(choice) : null);
+      return false;
+    } else if (found.id() == lossAcceptedOn) {
+      return true;
+    }
+    String lacks = found.inLifeOf(wanted).objection(wanted);
     if (lacks != null) {
       noteLoss(found, lacks + ". The recovery then goes on by itself");
+      return false;
+    } else if (unheard.isEmpty()) {
+      return true;
+    } else if (hasConsent() && term.passed(SILENCE, unheardSinceNanos)) {
+      LOG.log(Level.WARNING, "the recovery goes on without " + String.join(", ", unheard));
+      return true;
     }
-    return lacks == null;
+    objection = describeSilence(choice);
+    consentWouldDo = true;
+    return false;
+  }
+
+  private static String describeDispute(Choice choice) {
+    return ("the database's servers have gone different ways, and nothing shows which has every"
+            + " acknowledged write: %s lacks commits of %s. Leave up the primary that the cluster"
+            + " wrote to last and its standbys, stop the others, and run 'rangefence recover"
+            + " --without-missing'")
+        .formatted(choice.name(), String.join(", ", choice.ahead()));
+  }
+
+  private static String describeSilence(Choice choice) {
+    return ("%s may lack acknowledged writes, since these servers of the database cannot be asked:"
+            + " %s. The recovery goes on by itself once they answer. If none of them was the"
+            + " primary in use last, or to give its last writes up, run 'rangefence recover"
+            + " --without-missing'")
+        .formatted(
+            choice.name(),
+            choice.unheard().entrySet().stream()
+                .map(each -> each.getKey() + " (" + each.getValue() + ")")
+                .collect(joining(", ")));
+  }
+
+  private boolean hasConsent() {
+    return consentNanos != null && !term.passed(CONSENT, consentNanos);
+  }
+
+  private void noteUnheard(Set<String> now) {
+    if (!now.equals(unheard)) {
+      unheard = now;
+      unheardSinceNanos = term.nanos();
+    }
   }
 
   private void noteLoss(@Nullable Instance on, @Nullable String why) {
     lacking = on;
     objection = why;
+    consentWouldDo = false;
   }
 }

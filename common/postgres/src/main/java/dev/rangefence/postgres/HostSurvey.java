@@ -1,0 +1,109 @@
+package dev.rangefence.postgres;
+
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.store.history.Choice;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Sighting;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** How far each named host had come, be it a primary or a standby, for a recovery (H9). */
+final class HostSurvey {
+  private static final String QUERY =
+      "select cluster_id, life, array_replace(rangefence.counts(), null, 0::bigint),"
+          + " not pg_is_in_recovery(), had_standby from rangefence.meta";
+
+  /** If any primary has the commits of all the others, it is the last in this order. */
+  private static final Comparator<CommitMark> BY_PROGRESS =
+      Comparator.comparingLong(CommitMark::lastAdmission)
+          .thenComparingLong(mark -> CommitMark.NONE.commitsBehind(mark));
+
+  /** A host that has told nothing has the empty mark, and a {@code failure}. */
+  private record Answer(
+      int host, CommitMark mark, boolean primary, boolean hadStandby, @Nullable String failure) {
+    static Answer none(int host, String why) {
+      return new Answer(host, CommitMark.NONE, false, false, why);
+    }
+  }
+
+  private final Hosts hosts;
+  private final List<Answer> answers;
+
+  private HostSurvey(Hosts hosts, List<Answer> answers) {
+    this.hosts = hosts;
+    this.answers = answers;
+  }
+
+  /** Completes once every host has answered or failed. */
+  static CompletableFuture<HostSurvey> take(Hosts hosts, ClusterId id, Executor threads) {
+    List<CompletableFuture<Answer>> asked =
+        IntStream.range(0, hosts.count())
+            .mapToObj(host -> CompletableFuture.supplyAsync(() -> ask(hosts, host, id), threads))
+            .toList();
+    return CompletableFuture.supplyAsync(
+        () -> new HostSurvey(hosts, asked.stream().map(CompletableFuture::join).toList()), threads);
+  }
+
+  /** The only host that can be fit, if any primary has answered. */
+  Optional<Integer> candidate() {
+    return latest().map(Answer::host);
+  }
+
+  /**
+   * @param seen a look from after the survey, so that commits made meanwhile do not seem missing
+   */
+  Choice compareWith(Sighting seen) {
+    if (!(seen instanceof Sighting.Instance found)) {
+      return Choice.undisputed(seen);
+    } else if (latest().filter(it -> found.mark().commitsBehind(it.mark()) > 0).isPresent()) {
+      // One failed login leads to another host.
+      return compareWith(new Sighting.Unreachable("the latest primary has stopped answering"));
+    }
+    Map<String, String> unheard = new TreeMap<>();
+    for (Answer each : answers) {
+      if (each.failure() != null) {
+        unheard.put(hosts.nameOf(each.host()), each.failure());
+      } else if (each.hadStandby() && answers.size() == 1) {
+        unheard.put("a standby or former primary", "the store's address does not name it");
+      }
+    }
+    List<String> ahead =
+        answers.stream()
+            .filter(each -> found.mark().commitsBehind(each.mark()) > 0)
+            .map(each -> hosts.nameOf(each.host()))
+            .toList();
+    String name = candidate().map(hosts::nameOf).orElse("the primary");
+    return new Choice(seen, name, ahead, unheard);
+  }
+
+  private Optional<Answer> latest() {
+    return answers.stream()
+        .filter(Answer::primary)
+        .max(Comparator.comparing(Answer::mark, BY_PROGRESS));
+  }
+
+  private static Answer ask(Hosts hosts, int host, ClusterId id) {
+    try (Connection connection = hosts.connectTo(host);
+        PreparedStatement query = SessionSettings.query(connection, QUERY);
+        ResultSet row = SessionSettings.rows(query)) {
+      if (!row.next() || !id.toString().equals(row.getString(1))) {
+        return Answer.none(host, "its tables are not this cluster's");
+      }
+      CommitMark mark = new CommitMark(row.getLong(2), SqlSession.numbers(row.getArray(3)));
+      return new Answer(host, mark, row.getBoolean(4), row.getBoolean(5), null);
+    } catch (SQLException e) {
+      return Answer.none(host, NotApplied.describe(e));
+    }
+  }
+}
