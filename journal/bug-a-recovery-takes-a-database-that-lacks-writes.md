@@ -14,8 +14,7 @@ It takes the latest, and waits while that lacks a mark. `accept-loss` works mean
 
 **Options.** To choose by the highest life would prefer a host on which a life was begun and never admitted. To refuse while any named host is down would be safer still, but that is the usual state after a fail-over.
 
-**What no fix can close.** If the controllers' disks are lost, every cache server has restarted or is cut off, and the latest primary is down, nothing that answers knows of its writes. The promises exclude that.
-`HistoryTest.aRecoveryNoticesALossThoughEveryServerHasRestarted` shows it, and is expected to fail.
+That left [a latest primary that is down](#a-latest-primary-that-is-down).
 
 **A suspicion that was dropped.** The check does not ask the mark of controllers whose state is old, not empty. But they rebuild only on a database with a token that was issued after that state.
 A copy that has this token has every commit that was acknowledged before it, unless that loss was accepted or went unnoticed as above. So their mark adds nothing. This is by reasoning alone.
@@ -30,16 +29,39 @@ Found by a model that tested the fix above. After a power cut a lagging standby 
 
 **Cause.** The choice compared admissions alone, and broke a tie by the order in the address.
 
-**Fix.** Among equals it takes the one with the most commits. Only the admitted instance takes writes, so that one has all of the other's. `model/recovery.pml` missed it, since it names the first primary first, and it still does.
+**Fix.** Among equals it takes the one with the most commits. Only the admitted instance takes writes, so that one has all of the other's. `model/recovery.pml` missed it, since it named the first primary first. It now tries both.
 
 **Test.** `PromotionsTest.ofTwoWithTheSameAdmissionTheyTakeTheOneWithMoreCommits`.
 
 ## A fail-over that was given up
 
-Found by the same model, and open. A promoted standby began a life that was never confirmed, and the cluster went on with the primary, which had not restarted. When both were up and the cache server had restarted, `recover` took the standby.
+Found by the same model. A promoted standby began a life that was never confirmed, and the cluster went on with the primary, which had not restarted. When both were up and the cache server had restarted, `recover` took the standby.
 
 **Cause.** The start of a life is numbered like an admission. The primary was the same instance throughout, so it was never admitted again, and has the lower number.
 
-**Not tried, for lack of time.** The leader could admit the instance again when it returns to it. Or `recover` could refuse while neither of two primaries has all of the other's writes.
+**Fix.** The order only proposes a primary now. It is taken if its counts, that of the admissions too, cover those of every other host that answers. Otherwise the recovery names them and waits, and no flag overrides that:
+the operator stops the wrong server. Standbys are asked too, since one may have what a restored primary lacks. The proposed primary is read last, so that commits made meanwhile do not seem to be missing.
 
-**Test.** `PromotionsTest.norDoTheyTakeOneWhoseLifeWasGivenUp` is expected to fail.
+**Options.** To admit the instance again when the leader returns to it leaves a gap if the leader dies first. To rank a life that was never admitted lower is another guess, since the host's earlier admission is overwritten.
+
+**Limit, by reasoning.** Counts can cover others without being the same commits, if both hosts took writes after they parted. The one with the later admission then was in use last, unless a loss was accepted on it and that too was given up.
+
+**Tests.** `PromotionsTest.norDoTheyTakeOneWhoseLifeWasGivenUp` and `norOneWhoseStandbyHasMore`, `HistoryTest.norAHostThatAnswersWithOtherCommits`, and `BUG_LATEST_LIFE_TAKEN` in the model.
+
+**Cost.** A former primary that is up with commits which were never acknowledged, or whose loss was accepted, stops a recovery too.
+
+## A latest primary that is down
+
+**How it showed.** The controllers' disks were lost, every cache server had restarted, and only a lagging standby was up, promoted. `recover` took it.
+
+**Wrong guess.** We wrote that no fix could close this, since nothing that answers knows of the writes. But the silence itself is known.
+
+**Fix.** A named host that cannot be read is a doubt, and so is a standby that a lone host has had. The recovery waits for it, or for `recover --without-missing`.
+That consent lapses 3 s after its command, holds only once the same hosts have been silent for 10 s, and does not cover a loss that a cache server knows of. `accept-loss` for such a loss covers the silent hosts too.
+
+**Tests.** `HistoryTest.aRecoveryWaitsForASilentHostThoughEveryServerHasRestarted` and the two after it, `PromotionsTest.theyMissAPrimaryThatIsDownWhetherOrNotItIsNamed`, and `BUG_SILENT_HOST_IGNORED`.
+
+**Cost.** After a fail-over whose former primary stays down, and behind one name, a recovery needs the flag. The admin protocol has one more request.
+
+**What no fix can close.** If the only database is rolled back as well, every disk and every process is as if the controllers had been lost before the write. The operator's `recover` is then the only consent there can be.
+`HistoryTest.aRecoveryNoticesARollbackThoughEveryServerHasRestarted` is expected to fail.

@@ -49,5 +49,13 @@ and a table whose trigger was switched off and on with no write since, until the
 
 ## An old dump whose tables get a new owner
 
-Found by a model that tested the stores, and open. A part of a `--inserts` dump from 0.3.0 passed for whole once `alter table ... owner to` had run. The check dates the table by its type's row, which that rewrites.
-No fix was tried. `RestoresTest.aPartOfItIsUnfitUnderANewOwnerToo` is expected to fail.
+Found by a model that tested the stores. A part of a `--inserts` dump from 0.3.0 passed for whole once `alter table ... owner to` had run. The check dated the table by its type's row, which that rewrites.
+
+**Fix.** It dates the table by the catalog's row for its column `ctid`, which no change of owner, grant or rewrite touches. The check for old tables with no rows had the same mistake.
+A load of which only one statement succeeded passed too, since its rows have one transaction. The 32 rows of `slots` now show that it was a dump of inserts.
+
+**Tests.** `RestoresTest.aPartOfItIsUnfitUnderANewOwnerToo` and `andIfOnlyOneOfItsStatementsLoads`.
+
+**What is left.** With `--rows-per-insert` of 32 or more, or in a dump of 0.1.0, which has no `slots`, one surviving statement leaves the same rows, from one transaction, as the `COPY` of a whole, smaller dump.
+A statement that fails to parse takes no transaction number and leaves no dead row, so nothing in the database tells the two apart. The only check that refuses the one also refuses every old dump that is restored as the manual says,
+with `pg_restore --jobs`, which cannot use one transaction. Those must keep opening. `RestoresTest.howeverManyRowsThatOneHas` is expected to fail.
