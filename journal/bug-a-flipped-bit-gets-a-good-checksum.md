@@ -43,3 +43,12 @@ A new file is read twice, the second time from the page cache, on a worker. No f
   each sender stops in turn. It needs a restore. `SnapshotTest.aGroupWhoseCopiesShareOldRotRefillsAReplica` is expected to fail.
   A refill would have to pass on a file that is known to be damaged, or to drop keys that it cannot name.
 - The controllers' and placement's snapshots are summed from the page cache within a moment of being written, and have no checksums inside.
+
+## Why shared damage stays
+
+We read the copy's code again, and built nothing. The damaged bytes exist nowhere, so no refill can give a whole replica.
+
+| Option | Why not |
+|---|---|
+| Take the file if every voter's has the same sum | The new replica's own `Scrubber` stops it, and it discards the copy as soon as its peers commit without it. That check would have to be switched off for the file, and the group would look healthy with a value gone |
+| Copy every key that can be read | A damaged block of a table hides which keys it held. They would read as absent, or as an older value from a lower level: a wrong answer in place of an error |

@@ -19,3 +19,20 @@ A compaction for deletes rewrites up to seven bytes of tables for each byte dele
 
 A full replica whose *live* keys and small values do not fit twice in the reserve still cannot compact. Adding a node is the way out there.
 Compacting range by range does not help, since the deletes must first pass through a whole level. A test that is expected to fail shows it.
+
+## Compacting file by file
+
+We tried that too, on RocksDB alone, at an eighth of the product's sizes: 4 MiB memtables, 8 MiB files, and so a reserve of 64 MiB. Of 280,000 values of 1.5 KB every other one was deleted.
+Every method took the tables from about 410 MiB to 203. The table has the most that they grew meanwhile, from one or two runs each.
+
+| Method | Extra room | Largest input of one step |
+|---|---|---|
+| One compaction, as shipped | 130 MiB | |
+| 64 key ranges in turn | 108 MiB | |
+| Each file with deletes into the next level, cut into files of 1 MiB on the way | 133 MiB | 228 MiB |
+| The same, cut into files of 64 KiB | 27 and 39 MiB | 192 and 228 MiB |
+
+Only the last fits in the reserve, and nothing tells so beforehand. A step's input is the only bound on its output, and some steps still had three times the reserve, since a small file of deletes spans much of the level below.
+In the product it is worse: the last snapshot links to each input until the next one. A step that overruns takes the room of the log, which deletes and elections need. **So it is not in the product.**
+
+The test could be made to pass by a closer estimate, since its 3 MB fit once in the room that it has. That would only move the limit.
