@@ -65,3 +65,14 @@ That consent lapses 3 s after its command, holds only once the same hosts have b
 
 **What no fix can close.** If the only database is rolled back as well, every disk and every process is as if the controllers had been lost before the write. The operator's `recover` is then the only consent there can be.
 `HistoryTest.aRecoveryNoticesARollbackThoughEveryServerHasRestarted` is expected to fail.
+
+## A leader that dies as its recovery ends
+
+Found by reading, by the model that made the two fixes above, and shown with simulated controllers only.
+
+**Cause.** A recovery committed only the chosen primary's admission as its mark. The rest came from the leader's own memory a moment after the recovery had ended.
+If it died just then, the next leader would take a lagging standby that had been promoted, since that has the same admission.
+
+**Fix.** The leader commits its mark as soon as the fence is in. Any other copy lacks that commit.
+
+**Test.** `HistoryTest.aLeaderThatDiesAsItsRecoveryEndsLeavesWordOfTheDatabaseThatItChose`.

@@ -39,6 +39,7 @@ final class FakeDatabase {
   private long admissions;
   private long acknowledged;
   private boolean awaited;
+  private boolean countsInstalls;
   private boolean lifeAwaitsAdmission;
 
   /** An admission confirms every commit before it, answered or not, so reads may show these. */
@@ -77,6 +78,11 @@ final class FakeDatabase {
           assertThat(confirmed).isTrue();
           return client.gate.whenRecorded(on, client.gate.mark());
         });
+  }
+
+  /** From now on an install is a commit like a write, as it is in PostgreSQL. */
+  void countInstalls() {
+    countsInstalls = true;
   }
 
   void restart() {
@@ -170,6 +176,9 @@ final class FakeDatabase {
     @Override
     public CompletableFuture<InstallResult> install(
         Interval interval, Token token, HolderId holder) {
+      if (countsInstalls) {
+        commit(Duration.ZERO);
+      }
       return passes() ? super.install(interval, token, holder) : later(InstallResult.Retry::new);
     }
 

@@ -468,6 +468,27 @@ class HistoryTest {
   }
 
   @Test
+  void aLeaderThatDiesAsItsRecoveryEndsLeavesWordOfTheDatabaseThatItChose() {
+    start(1);
+    database.countInstalls();
+    loseControllersAndServers(() -> {});
+    cluster.admin.withTimeout(seconds(3)).recover();
+    cluster.runFor(seconds(4));
+    Controller leading = cluster.running.get(cluster.leader());
+    cluster.runUntil(() -> !leading.trouble().orElse("").contains("rebuilt"), seconds(30));
+
+    List<String> names = List.copyOf(cluster.controllers.keySet());
+    names.forEach(cluster::crashController);
+    database.rollBack(2); // The fence, and the write before it.
+    database.failOver();
+    database.forgiveLoss();
+    names.forEach(cluster::startController);
+    cluster.runFor(seconds(20));
+
+    assertRefused();
+  }
+
+  @Test
   @ExpectedToFail("every disk and every memory that knew of the commit is gone")
   void aRecoveryNoticesARollbackThoughEveryServerHasRestarted() {
     start(1);

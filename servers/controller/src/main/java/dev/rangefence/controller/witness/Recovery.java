@@ -4,6 +4,7 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.LeaderTerm;
+import dev.rangefence.controller.state.Command;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
@@ -82,6 +83,10 @@ final class Recovery implements GuardInstaller.Listener {
   @Override
   public void installed(Claim claim, Token replaced) {
     progress = "waiting " + WAIT.toSeconds() + " s for every earlier lease to end";
+    if (store instanceof RestorableStore database) {
+      // A copy with the same admission lacks the fence, so no later leader takes it for this one.
+      leaderTerm.commit(new Command.RaiseMark(database.gate().mark()));
+    }
     leaderTerm.after(WAIT, () -> done.complete(null));
   }
 
