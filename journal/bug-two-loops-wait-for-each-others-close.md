@@ -11,6 +11,19 @@ Since [`close()` waits for the writes that are out](bug-a-closed-clients-write-l
 | Give up the wait only when it would close a cycle | Whether `close()` has waited would depend on a race |
 | Wait only if a write is out | Two loops with writes out would still stand still |
 
-Clients that were built separately still wait for each other if each is closed on the other's loop, as any two blocking calls would. That costs the write timeout and no wrong answer.
-
 Test: `RealLoopTest`.
+
+## Clients that were built separately
+
+They still stood still for the write timeout if each was closed on the other's loop. `Closing` now notes which thread waits for which client, and so sees a cycle of any length.
+The objection to that, above, was that a caller could not know whether `close()` had waited. But what it must wait for needs no loop: a loop that stands in a `close()` sends nothing more, so its writes' last deadline is known.
+The thread that would close the cycle waits for that deadline, which is about 1.5 s after the last write, and returns. Only the futures end later.
+
+Left: linked caches that are closed on each other's loops while calls are open wait out those calls' timeout.
+
+Test: `RealLoopTest`, with rings of two and three loops. No test has a write out in such a ring.
+
+## A linked cache that is closed on its own loop
+
+Found by a model that tested the clients. `close()` in a callback held the loop while it handed the ranges over, and then ended that loop, so 161 of 200 open writes ended as unknown.
+On that loop it now leaves all of its work to a new thread, which is no daemon, so that the hand-over ends even if `main` does. Test: `LinkedModeIT`.

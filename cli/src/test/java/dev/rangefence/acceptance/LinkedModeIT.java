@@ -61,7 +61,7 @@ final class LinkedModeIT {
                 .withCount(Role.CACHE, 1)
                 .withCount(Role.GATEWAY, 0));
     cluster.admin().setSharder(false).join();
-    ports = PortClaim.any(11);
+    ports = PortClaim.any(12);
   }
 
   @AfterAll
@@ -162,6 +162,30 @@ final class LinkedModeIT {
             .withThrowableThat()
             .withMessageContaining("event loop");
       }
+    }
+  }
+
+  @Test
+  void aCloseOnTheClientsLoopLetsOpenWritesEnd() {
+    Key key = Key.of("closed-on-its-loop");
+    try (LinkedCache app =
+        LinkedCache.builder("closing", "127.0.0.1:" + ports.port(11)).join(seed())) {
+      give(key, "cache-1");
+      app.get(key);
+      Thread test = Thread.currentThread();
+      CompletableFuture<CompletableFuture<?>> open = new CompletableFuture<>();
+      while (!open.isDone()) { // A callback runs here if its future has ended already.
+        app.putAsync(key, Bytes.EMPTY)
+            .thenRun(() -> {
+              if (!test.equals(Thread.currentThread())) {
+                open.complete(app.putAsync(key, Bytes.utf8("last")));
+                app.close();
+              }
+            })
+            .join();
+      }
+
+      assertThat(open.join()).succeedsWithin(PATIENCE);
     }
   }
 

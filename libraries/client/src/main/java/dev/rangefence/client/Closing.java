@@ -2,7 +2,9 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,6 +17,9 @@ import java.util.function.BooleanSupplier;
 final class Closing {
   private static final long LOOK_NANOS = 2_000_000;
   private static final long GRACE_NANOS = 5 * Ticker.TICK_NANOS;
+
+  /** What each thread of this process that is blocked in a close waits for. It has no cycle. */
+  private static final Map<Thread, Closing> AWAITED = new HashMap<>();
 
   private final Loop loop;
   private final List<Loop> family;
@@ -70,15 +75,43 @@ final class Closing {
   /**
    * Runs {@code next} after the end. It waits for that if it can, also with an interrupt pending,
    * which is often why the client is closed. It times its own wait, as the loop may be held up. No
-   * loop of the family waits, since two that closed each other's clients would both stand still.
+   * loop of the family waits, since two that closed each other's clients would both stand still. If
+   * other loops do that, the last to come waits only until no owner can take a write up.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   void then(Runnable next) {
     if (family.stream().anyMatch(Loop::inLoop) || !loop.runsByItself()) {
       ended.thenRun(next);
-    } else {
-      Blocking.awaitEnd(ended, longestWaitNanos() + GRACE_NANOS);
+    } else if (enlist()) {
+      try {
+        Blocking.awaitEnd(ended, longestWaitNanos() + GRACE_NANOS);
+      } finally {
+        synchronized (AWAITED) {
+          AWAITED.remove(Thread.currentThread());
+        }
+      }
       next.run();
+    } else {
+      // The loop stands in a close, and will send nothing once it goes on.
+      Blocking.awaitEnd(ended, liveUntilNanos - loop.clock().nanos());
+      ended.thenRun(next);
     }
+  }
+
+  /** Notes that this thread waits for the end, unless that end waits for this thread. */
+  private boolean enlist() {
+    synchronized (AWAITED) {
+      if (waitsFor(Thread.currentThread())) {
+        return false;
+      }
+      AWAITED.put(Thread.currentThread(), this);
+      return true;
+    }
+  }
+
+  private boolean waitsFor(Thread thread) {
+    return loop.runsOn(thread)
+        || AWAITED.entrySet().stream()
+            .anyMatch(wait -> loop.runsOn(wait.getKey()) && wait.getValue().waitsFor(thread));
   }
 }

@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Version;
+import java.util.Objects;
 
 /** What must hold for a write to be applied. The key's owner checks it and writes in one step. */
 public sealed interface Condition {
@@ -34,7 +35,12 @@ public sealed interface Condition {
   record Always() implements Condition {}
 
   /** See {@link #ifVersion}. */
-  record IfVersion(Version version) implements Condition {}
+  record IfVersion(Version version) implements Condition {
+    /** Refuses null here, since it would otherwise fail on the loop, among others' writes. */
+    public IfVersion {
+      Objects.requireNonNull(version, "the version is null");
+    }
+  }
 
   /** See {@link #ifPresent}. */
   record IfPresent() implements Condition {}

@@ -52,6 +52,9 @@ final class OpenOperations {
 
   /** Any thread may call this. */
   void submit(Operation<?> operation) {
+    if (!loop.inLoop()) {
+      StackRoom.require();
+    }
     operation.future.completedBy(loop);
     if (closed) {
       operation.fail(Failure.CLOSED);
@@ -61,7 +64,7 @@ final class OpenOperations {
     } else {
       try {
         handIn(operation);
-      } catch (OutOfMemoryError full) {
+      } catch (OutOfMemoryError | StackOverflowError full) {
         operation.future.cancel(false); // Its caller never gets the future, and it may have begun.
         throw full;
       }
@@ -89,7 +92,7 @@ final class OpenOperations {
     if (!drainQueued.get() && drainQueued.compareAndSet(false, true)) {
       try {
         loop.execute(drain);
-      } catch (OutOfMemoryError full) {
+      } catch (OutOfMemoryError | StackOverflowError full) {
         drainQueued.set(false);
         throw full;
       }

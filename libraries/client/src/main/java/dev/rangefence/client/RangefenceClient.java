@@ -8,6 +8,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Causes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -171,6 +172,7 @@ public interface RangefenceClient extends AutoCloseable {
   /** Sets a value of up to 16 MiB, and returns its version once storage has committed it. */
   default Version put(Key key, Bytes value) throws RefusedException, UnknownOutcomeException {
     requireMayBlock();
+    Objects.requireNonNull(value, "the value is null");
     return Blocking.unconditional(write(key, value, Condition.always()), writeTimeout());
   }
 
@@ -178,6 +180,7 @@ public interface RangefenceClient extends AutoCloseable {
   default Version put(Key key, Bytes value, Condition condition)
       throws ConflictException, RefusedException, UnknownOutcomeException {
     requireMayBlock();
+    Objects.requireNonNull(value, "the value is null");
     return Blocking.outcome(write(key, value, condition), writeTimeout()).orThrow();
   }
 
@@ -188,6 +191,7 @@ public interface RangefenceClient extends AutoCloseable {
 
   /** As {@link #put(Key, Bytes, Condition)}. The future fails with a {@link WriteException}. */
   default CompletableFuture<Version> putAsync(Key key, Bytes value, Condition condition) {
+    Objects.requireNonNull(value, "the value is null");
     return write(key, value, condition)
         .thenCompose(end -> Blocking.committedOrFailed(end::orThrow));
   }

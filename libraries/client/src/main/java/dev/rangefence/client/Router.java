@@ -203,8 +203,9 @@ final class Router implements ConnectionListener {
   @Nullable CacheServer locate(Key key) {
     if (!refreshDue.get() && refreshDue.compareAndSet(false, true)) {
       try {
+        StackRoom.require();
         loop.execute(() -> loop.schedule(REFRESH_PAUSE, this::refresh));
-      } catch (OutOfMemoryError full) {
+      } catch (OutOfMemoryError | StackOverflowError full) {
         refreshDue.set(false);
         throw full;
       }

@@ -32,7 +32,7 @@ final class Watchdog {
     if (inRealTime && !awake.get() && awake.compareAndSet(false, true)) {
       try {
         later.execute(this::look);
-      } catch (OutOfMemoryError full) {
+      } catch (OutOfMemoryError | StackOverflowError full) {
         awake.set(false);
         throw full;
       }

@@ -8,15 +8,19 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.ReadOnlyBufferException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -46,6 +50,54 @@ class CarelessCallersTest {
       @Override
       public void withdrawn(int index) {}
     };
+  }
+
+  @Test
+  void aPutOfNullDeletesNothing() {
+    Version version = cluster.set(X, "denied");
+    List<ThrowingCallable> slips =
+        List.of(
+            () -> client.put(X, null),
+            () -> client.put(X, null, Condition.ifPresent()),
+            () -> world.await(client.putAsync(X, null)),
+            () -> world.await(client.putAsync(X, null, Condition.ifPresent())));
+
+    slips.forEach(slip -> assertThatThrownBy(slip).hasMessage("the value is null"));
+    assertThat(world.await(client.getAsync(X)).version()).isEqualTo(version);
+  }
+
+  @Test
+  void aConditionWithNoVersionNeverReachesTheLoop() {
+    assertThatThrownBy(() -> Condition.ifVersion(null)).hasMessage("the version is null");
+  }
+
+  @Test
+  void aStackThatOverflowsInTheHandOverBreaksNoLaterCall() {
+    AtomicBoolean overflows = new AtomicBoolean();
+    RangefenceClient shared = cluster.clientOn(loop -> overflowing(loop, overflows));
+    world.runFor(Duration.ofMinutes(1));
+    overflows.set(true);
+    assertThatThrownBy(() -> shared.putAsync(X, Bytes.EMPTY).isDone())
+        .isInstanceOf(StackOverflowError.class);
+    overflows.set(false);
+
+    CompletableFuture<Versioned> later = shared.getAsync(X);
+    world.runFor(ofMillis(10));
+
+    assertThat(later).isCompletedWithValue(Versioned.ABSENT);
+  }
+
+  private static Loop overflowing(Loop loop, AtomicBoolean overflows) {
+    InvocationHandler calls =
+        (proxy, method, arguments) -> {
+          if (overflows.get() && "execute".equals(method.getName())) {
+            throw new StackOverflowError();
+          }
+          return method.invoke(loop, arguments);
+        };
+    return (Loop)
+        Proxy.newProxyInstance(
+            Thread.currentThread().getContextClassLoader(), new Class<?>[] {Loop.class}, calls);
   }
 
   /** The first read gets its value in a frame, the second a confirmed copy, the third a leased. */

@@ -9,6 +9,7 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.PageRequest;
@@ -101,6 +102,11 @@ final class FakeCluster {
     RangefenceClient client = setUp.apply(builder.loop(app.loop()).network(app)).build();
     world.await(client.ready());
     return client;
+  }
+
+  /** A client that sees its loop only through a wrapper. */
+  RangefenceClient clientOn(UnaryOperator<Loop> wrapper) {
+    return client(builder -> builder.loop(wrapper.apply(app.loop())));
   }
 
   void moveAllTo(String name) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
@@ -19,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What other threads see of a client whose real loop is held up. Its server never answers. */
 class RealLoopTest {
@@ -107,6 +110,31 @@ class RealLoopTest {
               CompletableFuture.runAsync(closeAll, two.list().get(1)));
 
       assertThat(both).succeedsWithin(Duration.ofSeconds(30));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void norDoLoopsInARingWhoseClientsWereBuiltSeparately(int count) {
+    try (Loops ring = new Loops("closing", count)) {
+      Phaser together = new Phaser(count);
+      List<CompletableFuture<Void>> closes = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        RangefenceClient neighbours =
+            RangefenceClient.builder(List.of(address))
+                .writeTimeout(Duration.ofHours(1))
+                .loop(ring.list().get((i + 1) % count))
+                .build();
+        Runnable close =
+            () -> {
+              together.arriveAndAwaitAdvance();
+              neighbours.close();
+            };
+        closes.add(CompletableFuture.runAsync(close, ring.list().get(i)));
+      }
+
+      assertThat(CompletableFuture.allOf(closes.toArray(CompletableFuture[]::new)))
+          .succeedsWithin(Duration.ofSeconds(30));
     }
   }
 

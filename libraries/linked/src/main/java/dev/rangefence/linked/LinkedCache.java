@@ -70,6 +70,7 @@ public final class LinkedCache implements RangefenceClient {
   private final Runnable afterClose;
   private volatile LocalReads reads;
   private final AtomicBoolean serverStopped = new AtomicBoolean();
+  private final Object closing = new Object();
 
   LinkedCache(NodeHost host, CacheNode node, ClientBuilder client, Runnable afterClose) {
     this.clientLoop = client.loop().orElseThrow();
@@ -255,17 +256,26 @@ public final class LinkedCache implements RangefenceClient {
 
   /**
    * Hands this process's ranges to its peers, for 20 seconds at most, and stops. The calls that are
-   * in progress by then may end first, within the client's timeouts.
+   * in progress by then may end first, within the client's timeouts. On the client's loop, which
+   * those calls need, this returns at once and the rest follows.
    */
   @Override
   public void close() {
+    if (clientLoop.inLoop()) {
+      Thread.ofPlatform().daemon(false).name("rangefence-close").start(this::close);
+    } else {
+      synchronized (closing) {
+        handOverAndStop();
+      }
+    }
+  }
+
+  private void handOverAndStop() {
     if (!serverStopped.get()) {
       host.markDraining();
       node.drain().handle((_, _) -> true).completeOnTimeout(false, DRAIN_SECONDS, SECONDS).join();
     }
-    if (!clientLoop.inLoop()) { // There, no call could end meanwhile.
-      calls.ended(Collections.max(List.of(readTimeout(), writeTimeout()))).join();
-    }
+    calls.ended(Collections.max(List.of(readTimeout(), writeTimeout()))).join();
     remote.close();
     ownReads.close();
     afterClose.run();

@@ -98,7 +98,7 @@ final class OwnReads {
     if (!sweeping.get() && sweeping.compareAndSet(false, true)) {
       try {
         loop.execute(() -> loop.schedule(PATIENCE, this::sweep));
-      } catch (OutOfMemoryError full) {
+      } catch (OutOfMemoryError | StackOverflowError full) {
         sweeping.set(false);
         throw full;
       }

@@ -17,6 +17,11 @@ public interface Loop extends Executor {
   /** Whether the caller is running on this loop. */
   boolean inLoop();
 
+  /** Whether {@code thread} is this loop's own. A simulated loop has none. */
+  default boolean runsOn(Thread thread) {
+    return false;
+  }
+
   /**
    * Whether it goes on while another thread waits in real time. A simulated or closed loop does
    * not.

@@ -48,6 +48,11 @@ public final class NettyLoop implements Loop {
   }
 
   @Override
+  public boolean runsOn(Thread thread) {
+    return eventLoop.inEventLoop(thread);
+  }
+
+  @Override
   public boolean runsByItself() {
     return !eventLoop.isShuttingDown();
   }
