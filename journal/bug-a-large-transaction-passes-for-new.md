@@ -17,5 +17,11 @@ which a transaction of more than one read from the socket has not. So when its r
 
 `ReconnectTest.butOneThatCannotHaveRunIs` demanded `REFUSED` for Lettuce once `MULTI` was answered. Those are also the bytes of a resend that TCP cuts there, so it now has a client that resends nothing.
 
-Still open: a client that does not wait, but whose `MULTI` arrives alone and is answered before the rest comes. The gateway sees just what a client that waits would send.
-`ReconnectTest.soDoesOneWhoseMultiArrivedAlone` and `LostRepliesTest.norDoesOneWhoseMultiArrivesAlone` are expected to fail.
+## A `MULTI` that arrives alone
+
+A client that does not wait may still send its `MULTI` alone, as Lettuce's asynchronous calls do. The gateway then sees just what a client that waits would send. But the resend comes all at once.
+So every failed transaction that writes now keeps its mark, and if it came in steps, that counts only for a pipeline. Clients that wait for `MULTI` never meet such a mark, and Spring's prompt close removes it.
+It costs such a failure one more commit. Test: `ReconnectTest.soDoesOneWhoseMultiArrivedAlone`.
+
+Still open: a resend that the network cuts just behind its `MULTI` (`LostRepliesTest.norDoesOneWhoseMultiArrivesAlone`). Those are the bytes of the last story in `soIsOneThatCannotBeResending`, which must commit.
+The reply to `MULTI` could be [withheld](bug-a-large-resent-pipeline-passes-for-new.md), but it names no key, so for a minute after any break each of Spring's transactions would lose 0.4 s.

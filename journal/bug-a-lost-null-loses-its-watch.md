@@ -10,7 +10,7 @@ After a restart, at another gateway, or on a young connection, they committed an
 | **Keep the mark of a failed `EXEC`, for the same commands only** | Chosen. A connection has one at most, until its next watch has ended, or `QUIT`, or a minute after its end |
 
 It costs one more commit for each such failure. A transaction that committed keeps no mark, so its resend is [a resent write](bug-redis-client-resends-a-write.md) like any other.
-Nor does one whose `MULTI` was answered before more had arrived, since a library does not send an answered command again. That is [a guess](bug-a-large-transaction-passes-for-new.md).
+One whose `MULTI` was answered before more had arrived keeps [a narrower mark](bug-a-large-transaction-passes-for-new.md).
 
 The same model asked whether `REFUSED` and `EXECABORT` keep the mark too. They do (`soDoesOneThatWasRefused`, `soDoesOneThatWasAborted`), with one exception, which was mended later.
 Of a command for which the gateway had no memory only the name is left, so the mark's hash lacked it, and the resend passed for other commands (`soDoesOneThatWasAbortedForLackOfMemory`).

@@ -10,4 +10,7 @@ A program that has seen the break and starts over sends the same commands, and s
 | Take on both versions | They disagree after any write. So on a contested key a new connection would wait for every older watcher, and after one break all would fail for a minute. Spring has a new connection for each transaction |
 | Take on both unless the key is read after the new watch | The program may still use what it read first |
 
-We tried neither. Test: `ReconnectTest.aLostWatchCountsThoughItsKeyIsWatchedAgain`, which is expected to fail.
+We tried the first. The test below then passed, but with no fault a new connection's transaction no longer committed while an older one kept a broken watch of its key (`anotherConnectionsBrokenWatchOnlyDelaysUntilItEnds`). So we took it out.
+The two tests send the same commands, and differ only in that the older connection has closed. But Spring also closes one when a callback returns after `watch()`, and each retry has a new connection, so that key could not be updated for a minute.
+
+Test: `ReconnectTest.aLostWatchCountsThoughItsKeyIsWatchedAgain`, which is expected to fail.

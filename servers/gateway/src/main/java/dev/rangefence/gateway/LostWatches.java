@@ -114,12 +114,17 @@ final class LostWatches {
 
   /** A failed transaction that is sent again watches nothing that it did not watch at first. */
   private Watches takenOnFrom(Marks.Entry mark) {
-    boolean whateverItWatches = mark.concerns(roughScope);
-    if (!whateverItWatches && !mark.concerns(scope)) {
+    boolean whateverItWatches = isOf(mark, roughScope);
+    if (!whateverItWatches && !isOf(mark, scope)) {
       return Watches.NONE;
     }
     Watches marked = Watches.decode(mark.content());
     return whateverItWatches || marked.covers(own) ? marked.beyond(own, concerns) : Watches.NONE;
+  }
+
+  private boolean isOf(Marks.Entry mark, long commands) {
+    return mark.concerns(commands)
+        || (from.transaction().isPipelined() && mark.concerns(Trail.forPipelinesOnly(commands)));
   }
 
   /** If a watch of its own is broken, null is true whatever the marks say. */

@@ -486,6 +486,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   private void noteUnanswered() {
+    if (seemsDone()) {
+      conversation.transaction().noticeDone();
+    }
     conversation.transaction().noticeBreak();
     if (!conversation.over()) {
       conversation.lastWrites().onBreak(!seemsDone());

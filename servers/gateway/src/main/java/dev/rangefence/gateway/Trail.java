@@ -17,6 +17,7 @@ final class Trail {
   /** Of the last watched transaction, if that failed and its client may not have heard so. */
   private Marks.@Nullable Mark failed;
 
+  private boolean failedInSteps;
   private boolean broken;
 
   Trail(Marks marks, Caller caller) {
@@ -45,13 +46,30 @@ final class Trail {
     return marked;
   }
 
-  /** If that reply is lost, the commands with this hash may come again without their watches. */
-  void onFailedExec(long hash) {
+  /**
+   * If that reply is lost, the commands with this hash may come again without their watches.
+   *
+   * @param pipelined false if the client seemed to wait for its {@code MULTI}. It may only have
+   *     been slow, and would then resend all at once. So its mark concerns pipelines alone
+   */
+  void onFailedExec(long hash, boolean pipelined) {
     Marks.Mark watches = own.remove(Marks.Kind.WATCH);
     if (watches != null) {
       forgetFailure();
       failed = watches;
-      watches.narrowTo(hash);
+      failedInSteps = !pipelined;
+      watches.narrowTo(pipelined ? hash : forPipelinesOnly(hash));
+    }
+  }
+
+  static long forPipelinesOnly(long scope) {
+    return scope ^ (1L << 62);
+  }
+
+  /** Spring has a connection for each transaction, and would leave a mark for each that fails. */
+  void onPromptClose() {
+    if (failedInSteps) {
+      forgetFailure();
     }
   }
 

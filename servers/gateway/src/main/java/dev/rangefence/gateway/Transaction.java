@@ -104,6 +104,15 @@ final class Transaction {
     trail.onBreak();
   }
 
+  /** The client has closed as one does that has had all its replies. */
+  void noticeDone() {
+    trail.onPromptClose();
+  }
+
+  boolean isPipelined() {
+    return pipelined;
+  }
+
   /** Whether commands are being queued. */
   boolean isOpen() {
     return open;
@@ -430,8 +439,9 @@ final class Transaction {
   }
 
   private void endExec(boolean applied) {
-    if (!applied && pipelined && caller.isLibraryThatMayGoOn()) {
-      trail.onFailedExec(incomplete || !failedWatches.isEmpty() ? roughScope() : scope());
+    if (!applied && (pipelined || writes()) && caller.isLibraryThatMayGoOn()) {
+      long scope = incomplete || !failedWatches.isEmpty() ? roughScope() : scope();
+      trail.onFailedExec(scope, pipelined);
     }
     clear();
   }

@@ -203,9 +203,22 @@ class ReconnectTest {
   }
 
   @Test
-  @ExpectedToFail("a client is taken to have had a MULTI's reply if nothing came before that left")
   void soDoesOneWhoseMultiArrivedAlone() {
     soDoesOneThatWasTooLargeToArriveAtOnce("*3");
+  }
+
+  @Test
+  void butItsMarkStopsNoClientThatWaitsForItsMultiAndGoesWithAPromptClose() {
+    Rig spring = connect("Lettuce");
+    spring.ask("WATCH {t}acl", "MULTI");
+    revoker.ask("SET {t}acl none");
+    assertThat(spring.ask("SET {t}acl editor", "EXEC")).endsWith("*-1|");
+    Rig next = connect("Lettuce");
+    next.ask("MULTI");
+    assertThat(next.ask("SET {t}acl editor", "EXEC")).endsWith(COMMITTED);
+    lose(spring, Break.CLOSED);
+
+    assertThat(revoker.marks.table).isEmpty();
   }
 
   @Test
