@@ -19,7 +19,7 @@ That left [a latest primary that is down](#a-latest-primary-that-is-down).
 **A suspicion that was dropped.** The check does not ask the mark of controllers whose state is old, not empty. But they rebuild only on a database with a token that was issued after that state.
 A copy that has this token has every commit that was acknowledged before it, unless that loss was accepted or went unnoticed as above. So their mark adds nothing. This is by reasoning alone.
 
-**Tests.** `HistoryTest.aRecoveryWaitsWhileTheDatabaseLacksWhatALiveServerAcknowledged`, `PromotionsTest.controllersWithNoMarkTakeThePrimaryThatWasAdmittedLast`, and `model/recovery.pml`.
+**Tests.** `HistoryTest.aRecoveryWaitsWhileTheDatabaseLacksWhatALiveServerAcknowledged`, `PromotionsTest.controllersWithNoMarkTakeThePrimaryThatWasAdmittedLastOnceTheOtherIsStopped`, and `model/recovery.pml`.
 
 **Cost.** On PostgreSQL a recovery takes 5 s longer, and waits out the login to a named host that is switched off.
 
@@ -39,16 +39,16 @@ Found by the same model. A promoted standby began a life that was never confirme
 
 **Cause.** The start of a life is numbered like an admission. The primary was the same instance throughout, so it was never admitted again, and has the lower number.
 
-**Fix.** The order only proposes a primary now. It is taken if its counts, that of the admissions too, cover those of every other host that answers. Otherwise the recovery names them and waits, and no flag overrides that:
+**Fix.** The order only proposes a primary now. It is taken if every other host that answers has the same life and admission, and no higher count. Otherwise the recovery names them and waits, and no flag overrides that:
 the operator stops the wrong server. Standbys are asked too, since one may have what a restored primary lacks. The proposed primary is read last, so that commits made meanwhile do not seem to be missing.
 
 **Options.** To admit the instance again when the leader returns to it leaves a gap if the leader dies first. To rank a life that was never admitted lower is another guess, since the host's earlier admission is overwritten.
 
-**Limit, by reasoning.** Counts can cover others without being the same commits, if both hosts took writes after they parted. The one with the later admission then was in use last, unless a loss was accepted on it and that too was given up.
+**Wrong guess.** The first fix took a primary whose counts covered the others', whatever their admissions, since the later admission would be the one in use. [It need not be](#a-former-primary-with-higher-tokens).
 
 **Tests.** `PromotionsTest.norDoTheyTakeOneWhoseLifeWasGivenUp` and `norOneWhoseStandbyHasMore`, `HistoryTest.norAHostThatAnswersWithOtherCommits`, and `BUG_LATEST_LIFE_TAKEN` in the model.
 
-**Cost.** A former primary that is up with commits which were never acknowledged, or whose loss was accepted, stops a recovery too.
+**Cost.** Any former primary that is up stops a recovery too, and so does a standby that has yet to replay the latest admission.
 
 ## A latest primary that is down
 
@@ -76,3 +76,21 @@ If it died just then, the next leader would take a lagging standby that had been
 **Fix.** The leader commits its mark as soon as the fence is in. Any other copy lacks that commit.
 
 **Test.** `HistoryTest.aLeaderThatDiesAsItsRecoveryEndsLeavesWordOfTheDatabaseThatItChose`.
+
+## A former primary with higher tokens
+
+Found by a model that tested the operator's tools. A dump was restored on a second host and recovered. The first host booted, the controllers met it and halted as older than storage, and the `recover` that they advised took it. A revoked grant was back.
+
+**Cause.** A recovery draws its tokens at random above the restored database's, so they can be below those that the first host had reached since the dump. That host then has the later life, the later admission and more commits.
+
+**Fix.** Counts are compared only under one admission, as above. `PromotionsTest.norOneWithHigherCountsOfOtherCommits` shows it.
+
+**Left, for lack of time.** The controllers still halt if they meet that host, until it is stopped. `workingControllersPassOverSuchAPrimary` is expected to fail. A mark would have to name its admission exactly. The wall clock could order recoveries, but nothing else here trusts it.
+
+## A former primary that waits for its successor
+
+Found by the same model. A synchronous standby was promoted, its primary booted, and `recover` took the primary, which was named first and could never commit the fence.
+
+**Fix.** Among equals it takes the later timeline. `PromotionsTest.ofTwoWithTheSameCommitsTheyTakeThePromotedOne` shows it.
+
+**Left, for lack of time.** If the former primary has one more commit, it is still taken, and the recovery waits until it is stopped. `alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed` is expected to fail. The record of H6 could show that the commit was never acknowledged.

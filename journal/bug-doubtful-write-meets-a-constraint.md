@@ -18,3 +18,6 @@ The key stays blocked until a controller is back, or the constraint lets the wri
 The first attempt may still be in the network, and the constraint may be gone when it arrives. To give the write up without a fence would let it land behind the cache, which turns an outage into a stale answer.
 An install under the same token fences nothing. A higher version of the key would, but to write the old value again changes a version that clients compare, and the same constraint may reject that too.
 Letting the key's next write be that fence is the way left. It needs a key that is marked while no write holds it, in the logic that both stores share, and was not tried.
+
+Another way is to end the session that carried the first attempt, after which a rejection could end the write as unknown. Behind a pooler no session can be named, and the store would need a new outcome for a write. It was not tried either:
+both ways change the path of every commit, and there was no time to test that.

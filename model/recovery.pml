@@ -14,7 +14,7 @@ byte inUse, acknowledged, markLife, markCount;
 
 #define usable(h) (up[h] && primary[h])
 #define covers(h) (life[h] >= markLife && count[h] >= markCount)
-#define hasAllOf(h, other) (life[h] >= life[other] && count[h] >= count[other])
+#define hasAllOf(h, other) (life[h] == life[other] && count[h] >= count[other])
 
 active proctype Cluster() {
   byte chosen;

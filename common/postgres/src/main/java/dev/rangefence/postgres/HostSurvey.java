@@ -22,18 +22,30 @@ import org.jspecify.annotations.Nullable;
 final class HostSurvey {
   private static final String QUERY =
       "select cluster_id, life, array_replace(rangefence.counts(), null, 0::bigint),"
-          + " not pg_is_in_recovery(), had_standby from rangefence.meta";
+          + " had_standby, case when pg_is_in_recovery() then ''"
+          + " else left(pg_walfile_name(pg_current_wal_lsn()), 8) end from rangefence.meta";
 
-  /** If any primary has the commits of all the others, it is the last in this order. */
-  private static final Comparator<CommitMark> BY_PROGRESS =
-      Comparator.comparingLong(CommitMark::lastAdmission)
-          .thenComparingLong(mark -> CommitMark.NONE.commitsBehind(mark));
+  /** Of two with the same commits, the former primary may wait for the other as its standby. */
+  private static final Comparator<Answer> BY_PROGRESS =
+      Comparator.comparingLong((Answer each) -> each.mark().lastAdmission())
+          .thenComparingLong(each -> CommitMark.NONE.commitsBehind(each.mark()))
+          .thenComparing(Answer::timeline);
 
-  /** A host that has told nothing has the empty mark, and a {@code failure}. */
+  /**
+   * A host that has told nothing has a {@code failure}.
+   *
+   * @param timeline in eight hexadecimal digits, or empty if it is no primary
+   */
   private record Answer(
-      int host, CommitMark mark, boolean primary, boolean hadStandby, @Nullable String failure) {
+      int host, CommitMark mark, boolean hadStandby, String timeline, @Nullable String failure) {
     static Answer none(int host, String why) {
-      return new Answer(host, CommitMark.NONE, false, false, why);
+      return new Answer(host, CommitMark.NONE, false, "", why);
+    }
+
+    /** Only under one admission are equal counts the same commits, as only one instance writes. */
+    boolean mayHaveMoreThan(CommitMark other) {
+      return failure == null
+          && !(other.ofLastAdmission().equals(mark.ofLastAdmission()) && other.covers(mark));
     }
   }
 
@@ -66,7 +78,7 @@ final class HostSurvey {
   Choice compareWith(Sighting seen) {
     if (!(seen instanceof Sighting.Instance found)) {
       return Choice.undisputed(seen);
-    } else if (latest().filter(it -> found.mark().commitsBehind(it.mark()) > 0).isPresent()) {
+    } else if (latest().filter(it -> it.mayHaveMoreThan(found.mark())).isPresent()) {
       // One failed login leads to another host.
       return compareWith(new Sighting.Unreachable("the latest primary has stopped answering"));
     }
@@ -80,7 +92,7 @@ final class HostSurvey {
     }
     List<String> ahead =
         answers.stream()
-            .filter(each -> found.mark().commitsBehind(each.mark()) > 0)
+            .filter(each -> each.mayHaveMoreThan(found.mark()))
             .map(each -> hosts.nameOf(each.host()))
             .toList();
     String name = candidate().map(hosts::nameOf).orElse("the primary");
@@ -88,9 +100,7 @@ final class HostSurvey {
   }
 
   private Optional<Answer> latest() {
-    return answers.stream()
-        .filter(Answer::primary)
-        .max(Comparator.comparing(Answer::mark, BY_PROGRESS));
+    return answers.stream().filter(each -> !each.timeline().isEmpty()).max(BY_PROGRESS);
   }
 
   private static Answer ask(Hosts hosts, int host, ClusterId id) {
@@ -101,7 +111,7 @@ final class HostSurvey {
         return Answer.none(host, "its tables are not this cluster's");
       }
       CommitMark mark = new CommitMark(row.getLong(2), SqlSession.numbers(row.getArray(3)));
-      return new Answer(host, mark, row.getBoolean(4), row.getBoolean(5), null);
+      return new Answer(host, mark, row.getBoolean(4), row.getString(5), null);
     } catch (SQLException e) {
       return Answer.none(host, NotApplied.describe(e));
     }

@@ -11,6 +11,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.history.Choice;
+import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a standby can vouch for (H6), and what a primary may still say once it has a rival (H7). */
 @Timeout(120)
@@ -107,7 +109,7 @@ class PromotionsTest {
   }
 
   @Test
-  void controllersWithNoMarkTakeThePrimaryThatWasAdmittedLast() {
+  void controllersWithNoMarkTakeThePrimaryThatWasAdmittedLastOnceTheOtherIsStopped() {
     assertThat(admit()).isInstanceOf(Instance.class);
     promoteOnceCaughtUp();
     Sighting begun;
@@ -118,8 +120,12 @@ class PromotionsTest {
 
     try (Node empty = new Node(both())) {
       assertThat(empty.look()).isNotEqualTo(begun);
-      assertThatNothingDisputes(choiceOf(empty), ((Instance) begun).id());
-      assertThat(empty.look()).isEqualTo(begun);
+      Choice choice = choiceOf(empty);
+      assertThat(choice.found()).isEqualTo(begun);
+      assertThat(choice.ahead()).containsExactly(nameOf(primary));
+
+      primary.close();
+      assertThat(choiceOf(empty).ahead()).isEmpty();
     }
   }
 
@@ -149,6 +155,55 @@ class PromotionsTest {
     assertThat(((Instance) left.found()).id()).isEqualTo(node.instance().id());
     assertThat(left.ahead()).isEmpty();
     assertThat(left.unheard()).containsOnlyKeys(nameOf(standby));
+  }
+
+  @Test
+  void norOneWithHigherCountsOfOtherCommits() {
+    Instance successor = goOnWithLowerTokensThanTheFormerPrimaryHas();
+
+    Choice choice = choiceAt(both());
+    assertThat(((Instance) choice.found()).mark().commitsBehind(successor.mark())).isZero();
+    assertThat(choice.ahead()).containsExactly(nameOf(standby));
+  }
+
+  @Test
+  @ExpectedToFail("a recovery on a restored database may draw lower tokens than were lost")
+  void workingControllersPassOverSuchAPrimary() {
+    CommitMark wanted = goOnWithLowerTokensThanTheFormerPrimaryHas().mark();
+
+    assertThat(node.look().inLifeOf(wanted).objection(wanted)).isNotNull();
+  }
+
+  private Instance goOnWithLowerTokensThanTheFormerPrimaryHas() {
+    promoteOnceCaughtUp();
+    assertThat(node.write("window", 2, "granted")).isEqualTo(APPLIED);
+    long former = node.instance().id();
+    node.await(s -> s.beginLife(former, 90, new Token(90)));
+    try (Node leader = new Node(standby.url())) {
+      assertThat(leader.write("door", 2, "revoked")).isEqualTo(APPLIED);
+      long restored = leader.instance().id();
+      return (Instance) leader.await(s -> s.beginLife(restored, 9, new Token(9)));
+    }
+  }
+
+  @Test
+  void ofTwoWithTheSameCommitsTheyTakeThePromotedOne() {
+    promoteOnceCaughtUp();
+
+    assertThat(choiceAt(both()).name()).isEqualTo(nameOf(standby));
+    assertThat(choiceAt(standbyFirst()).name()).isEqualTo(nameOf(standby));
+  }
+
+  @Test
+  @ExpectedToFail("nothing shows that its extra commit was never acknowledged")
+  void alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed() {
+    name("*");
+    promoteOnceCaughtUp();
+    primary.sql(
+        "set synchronous_commit = local; set rangefence.guarded = yes;"
+            + " select rangefence.take_slot(1, 27, 1)");
+
+    assertThat(choiceAt(both()).name()).isEqualTo(nameOf(standby));
   }
 
   @Test

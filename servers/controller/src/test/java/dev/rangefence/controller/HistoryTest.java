@@ -460,7 +460,7 @@ class HistoryTest {
     start(1);
     loseControllersAndServers(() -> database.divergeFrom("db2"));
 
-    assertRecoveryStops(cluster.admin.recoverWithoutMissing(), "db1 lacks commits of db2");
+    assertRecoveryStops(cluster.admin.recoverWithoutMissing(), "db1 may lack commits of db2");
 
     database.divergeFrom();
     cluster.runFor(seconds(25));

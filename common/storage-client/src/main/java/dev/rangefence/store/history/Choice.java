@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * The primary that controllers with no mark would go on with, and what speaks against it (H9).
  *
- * @param ahead the other servers that have commits which it lacks
+ * @param ahead the other servers that have commits which it lacks, or may
  * @param unheard the servers whose commits could not be read, each with the reason
  */
 public record Choice(Sighting found, String name, List<String> ahead, Map<String, String> unheard) {

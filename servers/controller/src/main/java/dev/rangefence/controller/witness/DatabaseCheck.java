@@ -149,9 +149,9 @@ public final class DatabaseCheck {
 
   private static String describeDispute(Choice choice) {
     return ("the database's servers have gone different ways, and nothing shows which has every"
-            + " acknowledged write: %s lacks commits of %s. Leave up the primary that the cluster"
-            + " wrote to last and its standbys, stop the others, and run 'rangefence recover"
-            + " --without-missing'")
+            + " acknowledged write: %s may lack commits of %s. Leave up the primary that the"
+            + " cluster wrote to last and its standbys, stop the others, and run 'rangefence"
+            + " recover --without-missing'")
         .formatted(choice.name(), String.join(", ", choice.ahead()));
   }
 
