@@ -43,9 +43,17 @@ Borrowing another range's higher token needs a shared counter, and the range wit
 
 Letting an owner raise its own token would end the limit, but storage's highest token is the only sign that controllers were restored (I4), and an owner's token would look like a forgotten one.
 Reserving a block with every grant keeps that sign, but 64,000 busy ranges use 213 tokens a second, and blocks of 16 would use up all 39 bits in under four years.
+Starting the count again for keys that have not been written does not help either: one hot key needs a higher version for each write, and a token has 24 bits of them. So any fix lets somebody else issue tokens, or widens the version. None was built.
 
-**The third server,** in a cluster of over 32, or if its answer takes over 300 ms. Asking a thousand servers would hold up the lease's loop with handshakes just when it renews ten times a second.
+**The third server,** if its answer takes over 300 ms. Waiting longer would keep the range out whenever any server is dead.
 
 **A split move** of which one half was recorded. The other half waits for the controllers.
+Letting the target offer that half alone looks simple, but the halves share one token. The target would go on numbering writes under it in one half, and the old owner in the other, so [two writes would get one version](bug-two-writes-get-one-version.md).
+The half would need a token of its own at the split, and the old owner a fallback for a part of what it released. Both change M6 and M7, and neither was built.
 
-`FallbackTest` has a story for each of the three that is expected to fail. That of the third server has 36 servers.
+`FallbackTest` has a story for the versions and one for the split move, which are expected to fail.
+
+## More than 32 servers
+
+The old owner asked only 32 servers, since a thousand handshakes at once would hold up the lease's loop just when it renews ten times a second. It now asks all, 32 at a time.
+Nothing changes up to 33 servers. Above that the fallback comes later, by up to 300 ms for every 32 servers that are silent. `FallbackTest` has it with 36 servers. It was not timed on a large cluster.

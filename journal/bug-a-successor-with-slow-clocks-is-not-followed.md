@@ -26,3 +26,6 @@ No message changed.
 ## What is left
 
 A successor with slow clocks that is founded within about 8 s of the old cluster's end is not followed. Its test is marked as expected to fail. Telling it from a contemporary needs ages in the messages themselves.
+
+Today's messages cannot tell them apart. A successor founded just after our last sign, whose own sign is fresh, gives the same answers as a contemporary founded 3 s before, whose sign took 3 s to reach the node.
+Exact ages would have to be kept by monotonic clocks through every node that relays a sign, for both clusters, in the one protocol that clients of all releases share. That was not built: a mistake there reads another cluster's data, while this one ends with a restart, and waiting 10 s avoids it.

@@ -297,7 +297,6 @@ class FallbackTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("the old owner asks only 32 servers whether they have heard of a move's commit")
   void everyMapLeadsToTheOwnerThoughOnlyTheLastOfManyServersHeardOfTheMove(@TempDir Path disk) {
     cluster = new ControlPlane(1, disk, settings().withRanges(64), 36);
     a = cluster.ownerAt(POSITION);
@@ -382,13 +381,43 @@ class FallbackTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("the leader installs a token that its target never hears of")
   void soDoesItIfTheyLiveAndReachStorage() {
     releaseAsTheControllersAreCutOff();
 
     cluster.runFor(seconds(30));
 
     assertThat(cluster.takesWrites(POSITION)).as("the range takes writes").isTrue();
+  }
+
+  @Test
+  void andIfTheyStillHearTheServersThatCannotHearThem() {
+    var wires = cluster.world.wires();
+    wires.onNext(
+        LeaseMessage.Released.class::isInstance, () -> wires.hold("controller-*", "cache-*"));
+    cluster.admin.move(POSITION, b.name());
+    cluster.runUntil(() -> !a.serves(POSITION), seconds(1));
+
+    cluster.runFor(seconds(4));
+
+    assertThat(cluster.takesWrites(POSITION)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("a new leader's marker outranks the token that the range has fallen back under")
+  void andIfItIsTheRangeThatTheirNextLeaderMarks() {
+    cluster.await(cluster.admin.move(Long.MAX_VALUE, a.name()));
+    var wires = cluster.world.wires();
+    wires.onNext(
+        LeaseMessage.Released.class::isInstance, () -> wires.hold("controller-*", "cache-*"));
+    cluster.admin.move(Long.MAX_VALUE, b.name());
+    cluster.runFor(seconds(0.05));
+    wires.hold("cache-*", "controller-*");
+    cluster.runFor(seconds(4));
+    assertThat(cluster.takesWrites(Long.MAX_VALUE)).as("under the first leader").isTrue();
+
+    cluster.runFor(seconds(26));
+
+    assertThat(cluster.takesWrites(Long.MAX_VALUE)).as("under the next").isTrue();
   }
 
   private void releaseAsTheControllersAreCutOff() {

@@ -1,5 +1,7 @@
 package dev.rangefence.cache.owner;
 
+import static java.util.stream.Collectors.toCollection;
+
 import dev.rangefence.control.lease.MapHistory;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.codec.Tag;
@@ -12,8 +14,11 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Passes large map updates from server to server, so that the controller does not send a whole map
@@ -26,8 +31,8 @@ final class MapRelay {
   /** A range is out while a poll waits for a dead peer. */
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(300);
 
-  /** Each costs the lease's loop a handshake. */
-  private static final int MAX_POLLED = 32;
+  /** Each costs the lease's loop a handshake, and renewals must get their turn in between. */
+  private static final int POLLED_AT_ONCE = 32;
 
   sealed interface Message {}
 
@@ -64,14 +69,23 @@ final class MapRelay {
 
   /** Catches up with what any peer has heard. It completes normally, whoever is silent. */
   CompletableFuture<Void> poll(CacheServer self, Consumer<MapUpdate> onUpdate) {
-    return CompletableFuture.allOf(
+    Queue<Address> peers =
         history.map().servers().stream()
             .map(CacheServer::address)
             .filter(peer -> !peer.equals(self.address()))
             .distinct()
-            .limit(MAX_POLLED)
-            .map(peer -> ask(peer, POLL_TIMEOUT, onUpdate))
+            .collect(toCollection(ArrayDeque::new));
+    return CompletableFuture.allOf(
+        Stream.generate(() -> pollInTurn(peers, onUpdate))
+            .limit(POLLED_AT_ONCE)
             .toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Void> pollInTurn(Queue<Address> peers, Consumer<MapUpdate> onUpdate) {
+    Address peer = peers.poll();
+    return peer == null
+        ? CompletableFuture.completedFuture(null)
+        : ask(peer, POLL_TIMEOUT, onUpdate).thenCompose(_ -> pollInTurn(peers, onUpdate));
   }
 
   private CompletableFuture<Void> ask(

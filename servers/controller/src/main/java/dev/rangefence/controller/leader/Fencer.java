@@ -26,6 +26,9 @@ import java.util.function.Function;
  * Sees to it that every former owner is fenced (L7). The new owner normally does that. If it has
  * not within a second, or there is none, the leader installs the same token itself.
  *
+ * <p>Between two live leases it first waits for some server's next renewal. If it hears none, the
+ * grant may never have arrived, and its fence would only keep the range from falling back (M6).
+ *
  * <p>A former owner may be serving on storage's word if its lease has ended (L10), or if its
  * release was too long ago (M6). So that fence is recorded, which lets the new owner serve, only
  * {@link LeaseMessage#FENCE_GRACE} after it went in. The former owner's hits stay right meanwhile,
@@ -59,6 +62,8 @@ final class Fencer implements GuardInstaller.Listener {
    * leader's install.
    */
   private final Map<Long, Timer> pending = new HashMap<>();
+
+  private final List<Range> awaitingRenewal = new ArrayList<>();
 
   Fencer(
       LeaderTerm leaderTerm,
@@ -133,8 +138,20 @@ final class Fencer implements GuardInstaller.Listener {
     if (waits < MAX_WAITS && waits <= state.ranges().unfenced().size() / RANGES_PER_WAIT) {
       leaderTerm.after(PATIENCE, () -> review(ranges, waits + 1));
     } else {
-      ranges.forEach(this::installIfOverdue);
+      for (Range range : ranges) {
+        if (range.owner() != CacheServer.NOBODY && state.holder(range.shownOwner()) != null) {
+          awaitingRenewal.add(range);
+        } else {
+          installIfOverdue(range);
+        }
+      }
     }
+  }
+
+  /** A server renews only once it has had an answer, so this shows that messages go both ways. */
+  void onRenewal() {
+    awaitingRenewal.forEach(this::installIfOverdue);
+    awaitingRenewal.clear();
   }
 
   private void installIfOverdue(Range range) {

@@ -265,6 +265,7 @@ public final class Leader {
 
   void onRenewal(ServerRecord server, Renew renew) {
     server.renewing = true;
+    fencer.onRenewal();
     if (server.warming && !renew.warming()) {
       spreader.planSoon();
     }
