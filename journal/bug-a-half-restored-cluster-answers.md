@@ -21,18 +21,38 @@ The first run also showed that the client dropped the cause of a refusal that co
 | A field in each renewal | It changes every session's messages for a rare event |
 
 **What is left.** Before `restore` begins, the new cluster is empty and says so. Nothing tells it from a cluster that is meant to be empty, so applications must still be kept away.
-A server that has lost its lease and hears no controller misses the fact, and so do controllers that are rebuilt by `recover`. `UnfinishedRestoreTest.aServerThatWasCutOffBeforeItBeganRefusesToo` is expected to fail.
-Such a server goes on saying what the empty cluster said before. To wait for every server that ever had a lease would let a dead one block the restore, and was not tried.
-A copy that a client leased before the restore began answers until that lease ends. `LinkedModeIT` once met what we took for one, and was then let wait 30 s for the refusal.
+`LinkedModeIT` once met what we took for a leased copy, and was then let wait 30 s for the refusal.
 A model that checked the changed tests saw that this would pass local hits too. Its client now keeps no copies, and the very next read must be refused.
 
 **Tests.** `HalfRestoredIT`, `UnfinishedRestoreTest`, `RestoringSnapshotTest`, `WholeJobIT.aHalfRestoredClusterIsNotBackedUp` and `LinkedModeIT.itsOwnHitsStopWhileARestoreIsUnfinished`.
 
 **Cost.** `restore` needs the right `admin`, and the controllers. Each request tests one more flag. The controllers' log has one more command, and their snapshot has format 4 while a restore is unfinished.
 
-## A server that restarts meanwhile
+## Those who had not heard
 
-Found by a model that tested the fix, and open. A cache server and the controller were restarted during an unfinished restore, and reads gave "not found" for about half a second.
-A new process takes clients once it knows the cluster's id, and reads from storage with no lease, but hears of the restore only with its welcome.
+A model that tested the fix restarted a cache server and the controller during an unfinished restore, and reads gave "not found" for about half a second.
+The fact lived in the controllers' log and reached servers by their sessions, so whoever lacked either went on answering.
 
-A server that has never been welcomed could refuse. That changes every start, and there was no time to run the fault scenarios on it. `UnfinishedRestoreTest.soDoesOneThatRestartsAndHasYetToBeWelcomed` is expected to fail.
+| Who | Fix | Test |
+|---|---|---|
+| A new process, which reads from storage before its welcome | It refuses as unavailable until then, so clients go to a backup or try again | `UnfinishedRestoreTest`, `RestoreHoldTest` |
+| A server whose lease had run out | The restore does not begin until a process has joined at its address, or the operator says that it is stopped | `UnfinishedRestoreTest`, `RestoringSnapshotTest` |
+| A client's leased copies | A server confirms the fact only a read lease's term after it has stopped extending them | `UnfinishedRestoreTest` |
+| Controllers that `recover` has rebuilt | `restore` keeps a hidden key in storage, which a recovery reads once its fence is in | `UnfinishedRestoreTest` |
+| A read that was waiting for storage as the restore began (from reading) | It is judged again before its answer | `RestoreHoldTest` |
+| A delete during the check of the files, which was acknowledged and then undone (read by a model that worked on the client) | The refusals begin before the check, and end if it fails | `BackupIT` has the failed check. None stages the delete |
+
+The order is: set the fact, write the key, set the fact again. The second request covers a recovery between the first two steps. At the end the key goes first, so it never has a value in a cluster that serves.
+A resumed restore still checks first, since `--resume` may have been aimed at a cluster that is in use.
+
+| Option for the server with no lease | Verdict |
+|---|---|
+| It refuses whenever it has no lease | Reads would fail wherever storage cannot renew leases during an outage of the controllers |
+| It polls the hidden key | One storage group would stop all its reads, or it would answer without knowing |
+| The restore names it and stops | Built. The operator's word is taken as a count of expired leases, so it covers no server that is lost later |
+| The snapshot lists such servers | Every cluster that ever lost a server would write a new format. It has their count already, so after a snapshot is loaded the restore asks without a name |
+
+**What remains.** A recovery that gives up the group with the hidden key forgets the fact, but that operator has accepted absent keys. Rebuilt controllers know of no server from before, which matters only if a restore first begins after a recovery.
+A server that has left in good order counts as stopped, though its process takes a moment to end.
+
+**Cost.** A restore takes half a second longer, and `--abandon` needs a cache server and the right `write`. A restarted server answers from storage only once a leader has welcomed it. Each frame of a read and each miss tests the flag again.

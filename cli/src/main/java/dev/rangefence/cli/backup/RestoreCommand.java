@@ -9,6 +9,7 @@ import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.WriteException;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
@@ -67,6 +68,11 @@ public final class RestoreCommand extends TargetedCommand {
   private boolean withoutMissing;
 
   @Option(
+      names = "--lost-servers-stopped",
+      description = "Confirm that every cache server without a lease has been stopped.")
+  private boolean lostServersStopped;
+
+  @Option(
       names = "--abandon",
       description =
           "Give up a restore that stopped. The keys that it has not written read as absent.")
@@ -85,7 +91,11 @@ public final class RestoreCommand extends TargetedCommand {
 
   private void abandon() {
     boolean unfinished = target.admin().isRestoring().join();
-    target.admin().setRestoring(false).join();
+    if (unfinished) {
+      giveUp(client());
+    } else {
+      target.admin().setRestoring(false).join(); // Some server may have yet to hear of its end.
+    }
     System.out.println(
         unfinished
             ? "the cluster now serves the part of the backup that it has"
@@ -193,21 +203,20 @@ public final class RestoreCommand extends TargetedCommand {
   private void restore(BackupFolder folder, int number, Manifest manifest) throws IOException {
     long startNanos = System.nanoTime();
     int last = folder.lastWhole(_ -> true).orElseThrow();
-    RangefenceClient client = target.client(timeout, it -> it.name(Restores.CLIENT_NAME));
+    long stopped = lostServersStopped ? target.admin().status().join().expiredLeases() : 0;
+    RangefenceClient client = client();
     requireNoDoubtOfChoice(folder, number, manifest);
-    if (!resume) {
-      requireEmpty(client);
-    }
-    check(folder, manifest);
     if (resume) {
+      check(folder, manifest);
       requireOnlyTheBackup(new Scan(client), folder, manifest, Exit.REFUSED);
       outlastEarlierWrites(startNanos);
+      begin(client, stopped);
     } else {
-      requireEmpty(client); // The check may have taken minutes.
+      requireEmpty(client);
+      beginAndCheck(client, stopped, folder, manifest);
     }
     Progress progress = new Progress("restored", manifest.keys());
     AtomicBoolean metValues = new AtomicBoolean();
-    begin();
     try {
       Parts.forEach(
           THREADS,
@@ -232,7 +241,7 @@ public final class RestoreCommand extends TargetedCommand {
           });
       progress.report();
       finish(client, folder, manifest, metValues.get());
-    } catch (BulkWriter.Stopped | IOException | CompletionException e) {
+    } catch (BulkWriter.Stopped | IOException | CompletionException | WriteException e) {
       throw new CommandFailure(
           Exit.UNKNOWN,
           e.getMessage() + ". The cluster has part of the backup: run this again with --resume",
@@ -254,10 +263,34 @@ public final class RestoreCommand extends TargetedCommand {
     }
   }
 
-  private void begin() {
+  private RangefenceClient client() {
+    return target.client(timeout, it -> it.name(Restores.CLIENT_NAME));
+  }
+
+  /** The check can take minutes, and a delete that was acknowledged meanwhile would be undone. */
+  private void beginAndCheck(
+      RangefenceClient client, long stopped, BackupFolder folder, Manifest manifest)
+      throws IOException {
+    boolean wasUnfinished = target.admin().isRestoring().join();
+    begin(client, stopped);
     try {
-      target.admin().setRestoring(true).join();
-    } catch (CompletionException e) {
+      check(folder, manifest);
+      requireEmpty(client);
+    } catch (IOException | CommandFailure e) {
+      if (!wasUnfinished) {
+        giveUp(client);
+      }
+      throw e;
+    }
+  }
+
+  private void begin(RangefenceClient client, long stopped) {
+    try {
+      target.admin().beginRestore(stopped).join();
+      client.put(Restores.MARK, Bytes.utf8("unfinished"));
+      // Controllers that were rebuilt before the mark was in know nothing of the first request.
+      target.admin().beginRestore(stopped).join();
+    } catch (CompletionException | WriteException e) {
       throw new CommandFailure(
           Exit.REFUSED,
           ClusterAccess.messageOf(e)
@@ -270,11 +303,27 @@ public final class RestoreCommand extends TargetedCommand {
   /** A value that was in the way is an earlier attempt's, or one that came just before this run. */
   private void finish(
       RangefenceClient client, BackupFolder folder, Manifest manifest, boolean metValues)
-      throws IOException {
+      throws IOException, WriteException {
     if (metValues) {
       requireOnlyTheBackup(new Scan(client), folder, manifest, Exit.UNKNOWN);
     }
+    end(client);
+  }
+
+  private void end(RangefenceClient client) throws WriteException {
+    client.delete(Restores.MARK);
     target.admin().setRestoring(false).join();
+  }
+
+  private void giveUp(RangefenceClient client) {
+    try {
+      end(client);
+    } catch (WriteException e) {
+      throw new CommandFailure(
+          Exit.UNKNOWN,
+          e.getMessage() + ". The cluster refuses clients until 'rangefence restore --abandon'",
+          e);
+    }
   }
 
   /** A run that was killed may have left writes in the network, which land until they time out. */

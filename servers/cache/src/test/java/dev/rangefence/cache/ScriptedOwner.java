@@ -29,6 +29,8 @@ final class ScriptedOwner implements Ownership {
   private boolean cutOff;
   boolean mayFallBack;
   boolean wantsToken;
+  boolean restoring;
+  boolean welcomed = true;
   Runnable afterVersion = () -> {};
   final List<Long> complaints = new ArrayList<>();
   private volatile Held tenure;
@@ -39,6 +41,16 @@ final class ScriptedOwner implements Ownership {
   ScriptedOwner(CacheServer self, Clock clock) {
     this.clock = clock;
     this.self = self;
+  }
+
+  @Override
+  public boolean isRestoring() {
+    return restoring || !welcomed;
+  }
+
+  @Override
+  public boolean wasToldOfRestore() {
+    return restoring;
   }
 
   DataPath dataPath() {

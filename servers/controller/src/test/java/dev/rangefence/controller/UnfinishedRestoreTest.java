@@ -1,10 +1,18 @@
 package dev.rangefence.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.cache.leases.ReadLeaseHolder;
+import dev.rangefence.control.admin.Restores;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Version;
+import dev.rangefence.store.WriteResult;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every cache server learns whether a restore is unfinished, whatever it has missed. */
 class UnfinishedRestoreTest extends Story {
@@ -22,18 +30,94 @@ class UnfinishedRestoreTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("a server with no lease goes on reading from storage, and nobody waits for it")
   void aServerThatWasCutOffBeforeItBeganRefusesToo() {
     cutFromControllers(a);
     cluster.runUntil(this::takenOver, seconds(10));
 
-    cluster.await(cluster.admin.setRestoring(true));
+    assertThatThrownBy(() -> cluster.await(cluster.admin.beginRestore(0)))
+        .hasMessageContaining(a.name() + " at ");
+    assertThat(List.of(b, c)).noneMatch(owner -> owner.agent.isRestoring());
+    CompletableFuture<Void> begun = cluster.admin.beginRestore(0);
+    cluster.world.wires().heal();
+    cluster.await(begun);
 
     assertThat(a.agent.isRestoring()).isTrue();
   }
 
   @Test
-  @ExpectedToFail("a new process knows of no restore until its welcome, and reads from storage")
+  void aServerThatIsCutOffAsItBeginsHoldsItUp() {
+    cutFromControllers(a);
+
+    assertThatThrownBy(() -> cluster.await(cluster.admin.beginRestore(0)))
+        .hasMessageContaining(a.name() + " at ");
+  }
+
+  @Test
+  void theWordThatServersHaveStoppedCoversNoneThatIsLostLater() {
+    a.process.crash();
+    cluster.runUntil(this::takenOver, seconds(10));
+    long stopped = cluster.status().expiredLeases();
+    cluster.await(cluster.admin.beginRestore(stopped));
+    cluster.await(cluster.admin.setRestoring(false));
+
+    cutFromControllers(b);
+
+    assertThatThrownBy(() -> cluster.await(cluster.admin.beginRestore(stopped)))
+        .hasMessageContaining(b.name() + " at ");
+  }
+
+  @Test
+  void aServerThatHasRestartedHoldsUpNothing() {
+    a.process.crash();
+    cluster.startOwner(a.name());
+
+    cluster.await(cluster.admin.beginRestore(0));
+
+    assertThat(cluster.status().expiredLeases()).isOne();
+    assertThat(cluster.owners.values()).allMatch(owner -> owner.agent.wasToldOfRestore());
+  }
+
+  @Test
+  void itBeginsOnlyOnceEveryLeasedCopyHasLapsed() {
+    CompletableFuture<Void> begun = cluster.admin.beginRestore(0);
+    cluster.runUntil(
+        () -> List.of(a, b, c).stream().allMatch(owner -> owner.agent.isRestoring()), seconds(1));
+    long lastExtensionNanos = cluster.world.nowNanos();
+
+    cluster.await(begun);
+
+    assertThat(cluster.world.nowNanos() - lastExtensionNanos)
+        .isGreaterThanOrEqualTo(ReadLeaseHolder.TERM_NANOS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void controllersThatAreRebuiltLearnFromStorageWhetherItIsUnfinished(boolean unfinished) {
+    cluster.await(cluster.admin.beginRestore(0));
+    writeMark(Bytes.utf8("unfinished"));
+    if (!unfinished) {
+      writeMark(null);
+    }
+    restore(0);
+
+    cluster.await(cluster.admin.recover());
+    cluster.settle(seconds(10));
+    cluster.runFor(seconds(1));
+
+    assertThat(cluster.await(cluster.admin.isRestoring())).isEqualTo(unfinished);
+    assertThat(List.of(a, b, c)).allMatch(owner -> owner.agent.isRestoring() == unfinished);
+  }
+
+  private void writeMark(Bytes value) {
+    long position = Restores.MARK.position();
+    Owner owner = cluster.ownerAt(position);
+    Version version = owner.agent.nextVersion(owner.agent.tenureAt(position), position);
+    Wire store = cluster.wires.get(owner.name());
+    assertThat(cluster.await(owner.process.call(() -> store.write(Restores.MARK, version, value))))
+        .isInstanceOf(WriteResult.Applied.class);
+  }
+
+  @Test
   void soDoesOneThatRestartsAndHasYetToBeWelcomed() {
     cluster.await(cluster.admin.setRestoring(true));
     killControllers();

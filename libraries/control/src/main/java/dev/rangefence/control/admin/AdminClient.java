@@ -157,6 +157,16 @@ public final class AdminClient implements AutoCloseable {
         .exceptionallyCompose(unknown -> status().thenApply(known -> false));
   }
 
+  /**
+   * Completes once no cache server that may be running answers any client but the restore's.
+   *
+   * @param stopped 0, or {@link ClusterStatus#expiredLeases} as of when every server without a
+   *     lease was known to have stopped
+   */
+  public CompletableFuture<Void> beginRestore(long stopped) {
+    return order(new AdminMessage.BeginRestore(stopped));
+  }
+
   /** While this is on, cache servers refuse every key to all clients but the restore's. */
   public CompletableFuture<Void> setRestoring(boolean on) {
     return order(new AdminMessage.SetRestoring(on));

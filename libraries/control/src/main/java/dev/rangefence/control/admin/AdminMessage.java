@@ -71,6 +71,15 @@ public sealed interface AdminMessage {
   @Tag(29)
   record SetRestoring(boolean on) implements AdminMessage {}
 
+  /**
+   * As {@link SetRestoring} to true, but also waits for every server whose lease has run out, since
+   * it may go on answering from storage.
+   *
+   * @param stopped the servers of this many of the first expired leases are known to have stopped
+   */
+  @Tag(27)
+  record BeginRestore(long stopped) implements AdminMessage {}
+
   @Tag(28)
   record AskRestoring() implements AdminMessage {}
 

@@ -1,5 +1,8 @@
 package dev.rangefence.control.admin;
 
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.GatewayKeys;
+
 /** What the command that restores a backup and the nodes agree on. */
 public final class Restores {
   /**
@@ -12,6 +15,12 @@ public final class Restores {
   public static final String UNFINISHED =
       "the cluster holds only part of a backup. Let 'rangefence restore' finish, or run it with"
           + " --resume. 'rangefence restore --abandon' gives up the rest";
+
+  /**
+   * Has a value from before a restore's first write until after its last, so that controllers which
+   * are rebuilt from storage learn of it. Scans and backups leave it out.
+   */
+  public static final Key MARK = GatewayKeys.prefix("restore").asKey();
 
   private Restores() {}
 }

@@ -15,6 +15,8 @@ public record Decline(Refusal refusal, String cause) {
   static final Decline UNAVAILABLE = new Decline(Refusal.UNAVAILABLE, "");
   public static final Decline OVERLOADED = new Decline(Refusal.OVERLOADED, "");
   public static final Decline RESTORING = new Decline(Refusal.STORAGE_ERROR, Restores.UNFINISHED);
+  public static final Decline UNWELCOMED =
+      new Decline(Refusal.UNAVAILABLE, "the server has started, and waits for the controllers");
 
   /** What a reader is told when storage has failed its read. */
   public static Decline after(@Nullable Throwable failure) {

@@ -53,6 +53,7 @@ public final class OwnerAgent implements Ownership {
   private final StorageWatch storageWatch;
   private final StorageRenewals renewals;
   private final LeaseKeeper keeper;
+  private final RestoreHold restore;
   private final Tenures tenures = new Tenures();
   private final Holdings holdings;
   private final GuardAudit audit;
@@ -64,7 +65,6 @@ public final class OwnerAgent implements Ownership {
   private int nextSlice;
   private long lastChange;
   private boolean leaving;
-  private volatile boolean restoring;
   private @Nullable Departure departure;
   private @Nullable Warmth warmth;
 
@@ -99,6 +99,7 @@ public final class OwnerAgent implements Ownership {
             new Suspensions(tenures, this::dataPath),
             this::denied);
     this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
+    this.restore = new RestoreHold(loop, keeper::send);
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
         new Holdings(
@@ -257,7 +258,12 @@ public final class OwnerAgent implements Ownership {
 
   @Override
   public boolean isRestoring() {
-    return restoring;
+    return restore.isOn();
+  }
+
+  @Override
+  public boolean wasToldOfRestore() {
+    return restore.isAnnounced();
   }
 
   @Override
@@ -373,9 +379,7 @@ public final class OwnerAgent implements Ownership {
           if (!welcome.grants().isEmpty()) {
             endWarmUp();
           }
-          if (restoring) {
-            keeper.send(new LeaseMessage.Restoring(true));
-          }
+          restore.onWelcome();
           storageWatch.proveReachable(keeper::renewNow);
           holdings.reset(welcome.grants(), keeper.lease());
         }
@@ -384,10 +388,7 @@ public final class OwnerAgent implements Ownership {
           endWarmUp();
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
         }
-        case LeaseMessage.Restoring(boolean on) -> {
-          restoring = on;
-          keeper.send(message);
-        }
+        case LeaseMessage.Restoring(boolean on) -> restore.onAnnouncement(on);
         case Release release -> holdings.release(release.claim());
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());

@@ -79,9 +79,17 @@ public interface Ownership extends AutoCloseable {
    */
   void guardRefused(long position, Token token);
 
-  /** Whether a restore has begun and not finished, so that nobody else may be served. */
+  /**
+   * Whether a restore may be unfinished, so that nobody else may be served. A new process cannot
+   * rule that out until the controllers have welcomed it.
+   */
   default boolean isRestoring() {
     return false;
+  }
+
+  /** Whether the controllers have said that one is. */
+  default boolean wasToldOfRestore() {
+    return isRestoring();
   }
 
   /** Asks for a fresh token, which fences what was sent under {@code token}. Writes go on. */

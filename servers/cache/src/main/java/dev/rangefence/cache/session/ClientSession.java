@@ -91,20 +91,28 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       link.close();
     } else if (!permission.allows(request)) {
       forbid(call, request);
-    } else if (shared.ownership().isRestoring() && awaitsRestore(request)) {
-      refuse(call, Decline.RESTORING);
+    } else if (awaitsRestore() && touchesKeys(request)) {
+      refuse(call, restoreDecline());
     } else {
       serve(call, request);
     }
   }
 
   /** Writes wait too: a delete of a key that the restore has yet to write would be undone. */
-  private boolean awaitsRestore(Request request) {
+  private static boolean touchesKeys(Request request) {
     return switch (request) {
-      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Write _ ->
-          !link.peer().name().equals(Restores.CLIENT_NAME);
+      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Write _ -> true;
       default -> false;
     };
+  }
+
+  /** Ask again before an answer that has waited, since a restore may have begun meanwhile. */
+  boolean awaitsRestore() {
+    return shared.ownership().isRestoring() && !link.peer().name().equals(Restores.CLIENT_NAME);
+  }
+
+  Decline restoreDecline() {
+    return shared.ownership().wasToldOfRestore() ? Decline.RESTORING : Decline.UNWELCOMED;
   }
 
   void forbid(long call, Request request) {
@@ -256,6 +264,8 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
             refuse(call, Decline.after(failure));
           } else if (!permission.allows(scan)) {
             forbid(call, scan);
+          } else if (awaitsRestore()) {
+            refuse(call, restoreDecline());
           } else if (page.entries().isEmpty() && next != null) {
             if (scan.takesEmptyPage()
                 && next.after() != null

@@ -74,6 +74,9 @@ final class ListCall implements PageReader {
     if (!session.permission().allows(request)) {
       session.forbid(call, request);
       return;
+    } else if (session.awaitsRestore()) {
+      session.refuse(call, session.restoreDecline());
+      return;
     } else if (!session.mayQueue(bytes) || !session.link().hasRoomFor(bytes)) {
       session.refuse(call, Refusal.OVERLOADED);
       return;

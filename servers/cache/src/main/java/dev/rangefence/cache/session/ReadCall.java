@@ -26,6 +26,7 @@ import dev.rangefence.store.Stored;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * One multi-key read, on its link's loop. Hits are answered here and now, a frame at a time, and
@@ -117,6 +118,13 @@ final class ReadCall {
     }
   }
 
+  private void declineForRestore(IntStream indexes, long trace) {
+    Decline why = session.restoreDecline();
+    AnswerBatch refusals = new AnswerBatch(0);
+    indexes.forEach(index -> refusals.declined(index, why.refusal(), why.cause()));
+    send(refusals, false, 0, trace);
+  }
+
   void resume() {
     awaitingRoom = false;
     advance();
@@ -139,6 +147,9 @@ final class ReadCall {
       declineForbidden();
       if (toLookUp.isEmpty()) {
         break;
+      } else if (session.awaitsRestore()) {
+        declineForRestore(toLookUp.stream(), Trace.of(startNanos));
+        toLookUp.clear();
       } else if (link.writable()) {
         sendFrame();
       } else if (mayWait()) {
@@ -362,14 +373,17 @@ final class ReadCall {
       return key;
     }
 
-    /** Refuses it, and says so, if its user has lost the key while it waited. */
+    /** Refuses it, and says so, if its user has lost the key or a restore has begun meanwhile. */
     boolean declineIfForbidden() {
-      boolean forbidden = !session.permission().mayRead(key);
-      if (forbidden) {
+      if (!session.permission().mayRead(key)) {
         session.permission().noteDenial(request);
         send(new AnswerBatch(1).declined(index, Refusal.FORBIDDEN), false, 0, trace());
+        return true;
+      } else if (session.awaitsRestore()) {
+        declineForRestore(IntStream.of(index), trace());
+        return true;
       }
-      return forbidden;
+      return false;
     }
 
     /** For a reply that is about to be sent. */

@@ -62,13 +62,8 @@ final class AdminRequests {
           leader.leaderTerm.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
       case AdminMessage.AskRestoring _ ->
           reply(new AdminMessage.Restoring(leader.state.restoring()));
-      case AdminMessage.SetRestoring(boolean on) ->
-          on == leader.state.restoring()
-              ? reply(spreadRestoring())
-              : leader
-                  .leaderTerm
-                  .commit(new Command.SetRestoring(on))
-                  .thenApply(_ -> spreadRestoring());
+      case AdminMessage.SetRestoring(boolean on) -> setRestoring(on);
+      case AdminMessage.BeginRestore(long stopped) -> beginRestore(stopped);
       case AdminMessage.TakeFloor _ ->
           leader
               .leaderTerm
@@ -95,6 +90,29 @@ final class AdminRequests {
         && leader.mover.isAtRest(range)
         && !isInDoubt(range)
         && range.owner() != target.id();
+  }
+
+  /** It is asked again until it is done, so its last answer sees leases and strays at once. */
+  private CompletableFuture<AdminMessage> beginRestore(long stopped) {
+    String stray = leader.state.strays().anyAfter(stopped).orElse(null);
+    if (stray != null) {
+      return reply(
+          new NotYet(
+              stray
+                  + " has lost its lease, and would answer from half a backup. Let it reach the"
+                  + " controllers, or stop every server without a lease and add"
+                  + " --lost-servers-stopped",
+              leader.state.restoring()));
+    }
+    return leader.state.restoring()
+        ? reply(spreadRestoring())
+        : setRestoring(true).thenCompose(_ -> beginRestore(stopped));
+  }
+
+  private CompletableFuture<AdminMessage> setRestoring(boolean on) {
+    return on == leader.state.restoring()
+        ? reply(spreadRestoring())
+        : leader.leaderTerm.commit(new Command.SetRestoring(on)).thenApply(_ -> spreadRestoring());
   }
 
   private AdminMessage spreadRestoring() {

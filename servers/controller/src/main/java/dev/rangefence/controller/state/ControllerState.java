@@ -20,7 +20,7 @@ import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +59,11 @@ public final class ControllerState {
   /** Servers that never come back must not be remembered without limit. */
   private static final int MAX_DRAINED_PROCESSES = 4096;
 
-  private final Map<Long, LeaseHolder> holders = new TreeMap<>();
+  private final NavigableMap<Long, LeaseHolder> holders = new TreeMap<>();
   private final RangeTable ranges = new RangeTable();
   private final MapHistory maps = new MapHistory();
   private final Doubts doubts;
+  private final Strays strays;
 
   /** Those whose leases have run out, until a server of that name joins. */
   private final List<DrainedProcess> drainedProcesses = new ArrayList<>();
@@ -96,6 +97,7 @@ public final class ControllerState {
     lastLease = image.lastLease();
     moves = image.moves();
     expiredLeases = image.expiredLeases();
+    strays = new Strays(expiredLeases);
     targetRanges = image.targetRanges();
     sharderOn = image.sharderOn();
     image.holders().forEach(holder -> holders.put(holder.id(), holder));
@@ -129,6 +131,10 @@ public final class ControllerState {
 
   public Doubts doubts() {
     return doubts;
+  }
+
+  public Strays strays() {
+    return strays;
   }
 
   List<DrainedProcess> drainedProcesses() {
@@ -353,6 +359,7 @@ public final class ControllerState {
     drainedProcesses.removeIf(old -> old.name().equals(join.name()));
     holders.put(server.id(), new LeaseHolder(server, join.nonce(), join.term(), drained, false, 0));
     effects.joined.add(server);
+    strays.onJoined(server.address());
     return server.id();
   }
 
@@ -361,6 +368,9 @@ public final class ControllerState {
     if (holder != null) {
       expiredLeases++;
       effects.expired.add(holder.server());
+      if (!hasSuccessor(holder)) {
+        strays.onExpired(holder.server(), expiredLeases);
+      }
       if (holder.drained()) {
         drainedProcesses.add(DrainedProcess.of(holder));
         if (drainedProcesses.size() > MAX_DRAINED_PROCESSES) {
@@ -369,6 +379,13 @@ public final class ControllerState {
       }
       end(lease);
     }
+  }
+
+  /** A restarted server joins before its former lease runs out. */
+  private boolean hasSuccessor(LeaseHolder holder) {
+    Address address = holder.server().address();
+    return holders.tailMap(holder.id(), false).values().stream()
+        .anyMatch(later -> !later.ended() && later.server().address().equals(address));
   }
 
   private void retire(long lease) {

@@ -1,5 +1,6 @@
 package dev.rangefence.controller.witness;
 
+import dev.rangefence.control.admin.Restores;
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.ControllerSettings;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * former owners, and halts any former controller that still runs, at its next look at storage. Then
  * it waits for the longest term that a lease can have: a former owner may be cut off, and serves
  * hits until its lease runs out. Those hits stay right, since nobody can write meanwhile.
+ *
+ * <p>Once the fence is in, it also learns from storage whether a restore is unfinished.
  */
 final class Recovery implements GuardInstaller.Listener {
   /** An owner stops after nine tenths of a term, which leaves room for drift and one more look. */
@@ -87,7 +90,21 @@ final class Recovery implements GuardInstaller.Listener {
       // A copy with the same admission lacks the fence, so no later leader takes it for this one.
       leaderTerm.commit(new Command.RaiseMark(database.gate().mark()));
     }
-    leaderTerm.after(WAIT, () -> done.complete(null));
+    CompletableFuture<Void> noted = noteRestore();
+    leaderTerm.after(WAIT, () -> noted.thenRun(() -> done.complete(null)));
+    noted.exceptionally(failure -> {
+      done.completeExceptionally(failure);
+      return null;
+    });
+  }
+
+  private CompletableFuture<Void> noteRestore() {
+    return store
+        .read(Restores.MARK)
+        .thenCompose(mark ->
+            mark.value() == null
+                ? CompletableFuture.completedFuture(null)
+                : leaderTerm.commit(new Command.SetRestoring(true)).thenAccept(_ -> {}));
   }
 
   @Override
