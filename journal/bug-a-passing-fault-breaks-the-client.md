@@ -41,6 +41,7 @@ A stage of a read that is failed in this way gets an `OutOfMemoryError`, not a `
 Cost: the first `build()` of a JVM took 0.9 to 1.1 s of its thread's CPU, where it had taken 0.35 to 0.5 s (four runs each, on a busy machine). The whole process took about 0.4 s more.
 
 Tests: `OwnProcessTest` and `CarelessCallersTest`. Not covered: a lambda or a class of the JDK or Netty that is first linked while the heap is full.
+`OwnProcessTest` lists the initializers that a first write still runs, and is expected to fail. It shows where a full heap would do harm, not the harm itself.
 
 ## Netty 4.1
 

@@ -13,6 +13,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What takes a new JVM to show: its first use of a class, and a heap that is really full. */
 class OwnProcessTest {
@@ -46,6 +47,31 @@ class OwnProcessTest {
   void aStageThatAFullHeapHasKeptFromEndingFailsLater() throws IOException {
     assertThat(outputOf(LosesAStage.class, "-Xmx24m"))
         .contains("lost, and then UnknownOutcomeException");
+  }
+
+  @Test
+  @ExpectedToFail("a library's class whose initializer meets a full heap is broken for good")
+  void norIsALibrarysInitializerLeftForTheFirstCall() throws IOException {
+    assertThat(
+            outputOf(CallsOnce.class, "-Xlog:class+init")
+                .lines()
+                .dropWhile(line -> !line.contains("built"))
+                .filter(line -> line.contains("Initializing '") && !line.contains("(no method)")))
+        .isEmpty();
+  }
+
+  static final class CallsOnce {
+    private CallsOnce() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+          RangefenceClient client =
+              RangefenceClient.builder("127.0.0.1:" + silent.getLocalPort()).build()) {
+        System.out.println("built");
+        client.write(Key.of("x"), Bytes.EMPTY, Condition.always(), ofMillis(1)).join();
+        Runtime.getRuntime().halt(0);
+      }
+    }
   }
 
   static final class OnlyBuilds {
