@@ -420,6 +420,24 @@ class FallbackTest extends Story {
     assertThat(cluster.takesWrites(Long.MAX_VALUE)).as("under the next").isTrue();
   }
 
+  @Test
+  @ExpectedToFail("a released range stays out if a new leader grants it and dies before its record")
+  void aReleasedRangeFallsBackIfTheNextLeaderGrantsItAndDies() {
+    var wires = cluster.world.wires();
+    String first = cluster.leader();
+    wires.onNext(LeaseMessage.Release.class::isInstance, () -> wires.hold(a.name(), first));
+    cluster.admin.move(POSITION, c.name());
+    cluster.runUntil(() -> !a.serves(POSITION), seconds(1));
+    Token released = cluster.storage.guard(POSITION);
+    cluster.crashController(first);
+    cluster.runUntil(() -> cluster.storage.guard(POSITION).isAbove(released), seconds(10));
+    killControllers();
+
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.takesWrites(POSITION)).as("the range takes writes").isTrue();
+  }
+
   private void releaseAsTheControllersAreCutOff() {
     var wires = cluster.world.wires();
     wires.onNext(
