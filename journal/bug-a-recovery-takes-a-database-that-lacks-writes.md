@@ -85,7 +85,10 @@ Found by a model that tested the operator's tools. A dump was restored on a seco
 
 **Fix.** Counts are compared only under one admission, as above. `PromotionsTest.norOneWithHigherCountsOfOtherCommits` shows it.
 
-**Left, for lack of time.** The controllers still halt if they meet that host, until it is stopped. `workingControllersPassOverSuchAPrimary` is expected to fail. A mark would have to name its admission exactly. The wall clock could order recoveries, but nothing else here trusts it.
+**That was not enough.** On real processes the leader had begun a life on the first host in the second before it halted. It then refused the right host for lacking the wrong one's commits.
+So no life begins on a database with a token above the fresh floor. `HistoryTest.noLifeBeginsOnADatabaseWithTokensThatTheseControllersNeverIssued` shows it.
+
+**Left, for lack of time.** By reasoning, that check misses the host once the cluster's tokens have passed its own with no admission since, and writes would then be lost. Until then the controllers halt if they meet that host, until it is stopped. `workingControllersPassOverSuchAPrimary` is expected to fail. A mark would have to name its admission exactly. The wall clock could order recoveries, but nothing else here trusts it.
 
 ## A former primary that waits for its successor
 

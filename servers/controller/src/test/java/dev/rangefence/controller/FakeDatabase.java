@@ -39,6 +39,7 @@ final class FakeDatabase {
   private long admissions;
   private long acknowledged;
   private boolean awaited;
+  private Token foreignToken = Token.NONE;
   private boolean countsInstalls;
   private boolean lifeAwaitsAdmission;
 
@@ -83,6 +84,11 @@ final class FakeDatabase {
   /** From now on an install is a commit like a write, as it is in PostgreSQL. */
   void countInstalls() {
     countsInstalls = true;
+  }
+
+  /** As if other controllers had installed it. {@link Token#NONE} takes it back. */
+  void showToken(Token token) {
+    foreignToken = token;
   }
 
   void restart() {
@@ -180,6 +186,11 @@ final class FakeDatabase {
         commit(Duration.ZERO);
       }
       return passes() ? super.install(interval, token, holder) : later(InstallResult.Retry::new);
+    }
+
+    @Override
+    public CompletableFuture<Token> highestToken() {
+      return super.highestToken().thenApply(foreignToken::max);
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.admin.AdminMessage.Loss;
+import dev.rangefence.core.Token;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.testkit.SimProcess;
@@ -280,6 +281,22 @@ class HistoryTest {
     original.run();
     cluster.runFor(seconds(1));
     assertRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void noLifeBeginsOnADatabaseWithTokensThatTheseControllersNeverIssued(long seed) {
+    start(seed);
+    CommitMark before = database.gateOf(owner.name()).mark();
+    database.showToken(new Token(1L << 38));
+    database.failOver();
+    cluster.runFor(seconds(5));
+
+    assertThat(database.gateOf(owner.name()).mark()).isEqualTo(before);
+
+    database.showToken(Token.NONE);
+    cluster.runFor(seconds(25));
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -299,8 +300,23 @@ final class HistoryJudge {
     long lastLife = Math.max(found.mark().life(), acknowledged.life());
     term.commit(new Command.TakeFloor())
         .thenCompose(
-            floor -> store.beginLife(found.id(), Math.max(floor, lastLife + 1), new Token(floor)))
+            floor -> beginUnlessForeign(found, Math.max(floor, lastLife + 1), new Token(floor)))
         .thenAccept(done -> onCommitted(found, done, this::adoptLife));
+  }
+
+  /**
+   * A database with a token that these controllers never issued has another history, whatever its
+   * counts. They halt at their next look at its tokens (I4), and must not take its mark before.
+   */
+  private CompletableFuture<Sighting> beginUnlessForeign(Instance found, long life, Token floor) {
+    return store
+        .highestToken()
+        .handle((highest, failure) -> failure == null && !highest.isAbove(floor))
+        .thenCompose(ours ->
+            ours
+                ? store.beginLife(found.id(), life, floor)
+                : CompletableFuture.completedFuture(
+                    new Sighting.Unreachable("its tokens are unknown, or not these controllers'")));
   }
 
   private void onCommitted(Instance on, Sighting done, Consumer<Instance> next) {
