@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -216,7 +215,6 @@ public final class RestoreCommand extends TargetedCommand {
       beginAndCheck(client, stopped, folder, manifest);
     }
     Progress progress = new Progress("restored", manifest.keys());
-    AtomicBoolean metValues = new AtomicBoolean();
     try {
       Parts.forEach(
           THREADS,
@@ -232,15 +230,13 @@ public final class RestoreCommand extends TargetedCommand {
                     outcome -> {
                       if (outcome instanceof WriteOutcome.Committed) {
                         progress.add(value.length());
-                      } else if (outcome instanceof WriteOutcome.Conflict) {
-                        metValues.set(true);
                       }
                     });
               }
             }
           });
       progress.report();
-      finish(client, folder, manifest, metValues.get());
+      finish(client, folder, manifest);
     } catch (BulkWriter.Stopped | IOException | CompletionException | WriteException e) {
       throw new CommandFailure(
           Exit.UNKNOWN,
@@ -300,12 +296,15 @@ public final class RestoreCommand extends TargetedCommand {
     }
   }
 
-  /** A value that was in the way is an earlier attempt's, or one that came just before this run. */
-  private void finish(
-      RangefenceClient client, BackupFolder folder, Manifest manifest, boolean metValues)
+  /** A value may have been in the way, and an operator may have accepted the loss of others. */
+  private void finish(RangefenceClient client, BackupFolder folder, Manifest manifest)
       throws IOException, WriteException {
-    if (metValues) {
-      requireOnlyTheBackup(new Scan(client), folder, manifest, Exit.UNKNOWN);
+    long found = requireOnlyTheBackup(new Scan(client), folder, manifest, Exit.UNKNOWN);
+    if (found < manifest.keys()) {
+      throw new CommandFailure(
+          Exit.UNKNOWN,
+          "storage has lost %d of the keys that were written: run this again with --resume"
+              .formatted(manifest.keys() - found));
     }
     end(client);
   }
@@ -336,8 +335,10 @@ public final class RestoreCommand extends TargetedCommand {
     }
   }
 
-  private static void requireOnlyTheBackup(
+  /** Returns the number of keys that the cluster has. */
+  private static long requireOnlyTheBackup(
       Scan scan, BackupFolder folder, Manifest manifest, int otherwise) throws IOException {
+    long count = 0;
     Page.Item found = scan.next();
     for (int index = 0; found != null && index < Manifest.PARTS.size(); index++) {
       try (PartReader reader = new PartReader(folder, manifest.parts().get(index).layers())) {
@@ -356,9 +357,11 @@ public final class RestoreCommand extends TargetedCommand {
                     + " is not this backup's. Restore into a new cluster. If this one refuses"
                     + " clients, 'rangefence restore --abandon' lets them use what it has");
           }
+          count++;
           found = scan.next();
         }
       }
     }
+    return count;
   }
 }

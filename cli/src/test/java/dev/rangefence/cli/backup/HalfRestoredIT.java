@@ -67,6 +67,33 @@ class HalfRestoredIT {
     }
   }
 
+  /** A trigger stands in for a fail-over whose loss the operator accepts while the restore runs. */
+  @Test
+  void aRestoreWhoseWritesWereLostDoesNotFinish() throws IOException {
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    Path backups = backUpTheDenial();
+    try (PortClaim claim = PortClaim.any(1);
+        LocalPostgres database =
+            LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of());
+        LocalCluster cluster =
+            LocalCluster.temporary(
+                ClusterSpec.defaults()
+                    .withCount(Role.GATEWAY, 0)
+                    .withCount(Role.CACHE, 1)
+                    .withCount(Role.CONTROLLER, 1)
+                    .withStore(database.url()))) {
+      database.sql(
+          "create function lose() returns trigger language plpgsql"
+              + " as 'begin new.value := null; return new; end'");
+      database.sql(
+          "create trigger lose before insert on rangefence.objects for each row"
+              + " when (new.value = 'yes') execute function lose()");
+
+      Cli.on(cluster).run("restore", backups).fails(4, "has lost 1 of the keys", "--resume");
+      Cli.on(cluster).run("get", "{deny}ada").fails(3, "part of a backup");
+    }
+  }
+
   private Path backUpTheDenial() throws IOException {
     BackupFolder backups = new BackupFolder(folder.resolve("backups"));
     int part =
