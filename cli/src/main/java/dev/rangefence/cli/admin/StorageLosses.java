@@ -22,6 +22,7 @@ final class StorageLosses {
   private final boolean withoutMissing;
   private final BooleanSupplier agrees;
   private final Set<String> printed = new LinkedHashSet<>();
+  private List<Interval> agreed = List.of();
   private List<Interval> givenUp = List.of();
   private final Standstill standstill = new Standstill();
 
@@ -47,10 +48,10 @@ final class StorageLosses {
   }
 
   boolean hasAsked() {
-    return !givenUp.isEmpty();
+    return !agreed.isEmpty();
   }
 
-  private boolean settle(Reconciliation state) {
+  boolean settle(Reconciliation state) {
     state.changes().stream().filter(printed::add).forEach(System.out::println);
     boolean inDoubt = !state.doubts().isEmpty();
     boolean lasting = standstill.hasLasted(state, System.nanoTime());
@@ -63,8 +64,13 @@ final class StorageLosses {
                 + " it again with --without-missing");
       }
       state.doubts().stream().filter(printed::add).forEach(System.out::println);
+      List<Interval> agreedBefore = agreed;
       requireConsent(state.unowned());
-      storage.reconcile(givenUp, inDoubt).exceptionally(_ -> null).join();
+      // A group may have returned while a question was open, so only the next look counts.
+      if (agreed.equals(agreedBefore)) {
+        givenUp = agreed;
+        storage.reconcile(givenUp, inDoubt).exceptionally(_ -> null).join();
+      }
     }
     return state.done();
   }
@@ -81,7 +87,7 @@ final class StorageLosses {
           "no storage group answers: start its nodes. If every disk is gone, create the cluster"
               + " anew, and restore a backup");
     }
-    if (unowned.stream().allMatch(gap -> givenUp.stream().anyMatch(it -> it.contains(gap)))) {
+    if (unowned.stream().allMatch(gap -> agreed.stream().anyMatch(it -> it.contains(gap)))) {
       return;
     }
     System.out.printf(
@@ -93,6 +99,6 @@ final class StorageLosses {
       throw new CommandFailure(
           Exit.REFUSED, "no key was given up, and none is served until their disks are back");
     }
-    givenUp = unowned;
+    agreed = unowned;
   }
 }
