@@ -63,6 +63,8 @@ public final class RecoverCommand extends TargetedCommand {
     // The request may have run out of time while a question was open.
     (losses.hasAsked() ? recover(admin) : recovering).join();
     awaitOwners(admin);
+    // The database may have been refused meanwhile, on the word of a cache server that rejoined.
+    admin.recover().join();
     System.out.println("the controllers were rebuilt from storage" + losses.summary());
   }
 

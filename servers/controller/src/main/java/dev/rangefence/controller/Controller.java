@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.control.admin.AdminMessage;
-import dev.rangefence.control.admin.AdminMessage.Done;
 import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.AdminMessage.SetController;
@@ -344,7 +343,7 @@ public final class Controller {
         return new NotYet(waitingFor, false);
       }
       return confirmed
-          ? new Done()
+          ? requireNonNull(leader).verdictOnRecovery()
           : new Refused("the controllers agree with storage, so there is nothing to recover");
     } else if (!halt.isRecoverable()
         || (leading != null && leading.databaseCheck().refuses(confirmed))) {

@@ -506,6 +506,22 @@ class HistoryTest {
   }
 
   @Test
+  void aRecoveryFailsIfTheDatabaseFailsOverWithALossDuringItsWait() {
+    start(1);
+    database.countInstalls();
+    loseControllersAndServers(() -> {});
+    var recovery = cluster.admin.withTimeout(seconds(50)).recover();
+    cluster.runFor(seconds(10));
+    database.rollBack(2); // The fence, and the write before it.
+    database.failOver();
+
+    assertThatThrownBy(() -> cluster.await(recovery)).hasMessageContaining("accept-loss");
+
+    assertThat(acceptLoss()).isPositive();
+    cluster.await(cluster.admin.recover());
+  }
+
+  @Test
   @ExpectedToFail("every disk and every memory that knew of the commit is gone")
   void aRecoveryNoticesARollbackThoughEveryServerHasRestarted() {
     start(1);

@@ -88,6 +88,7 @@ final class HistoryJudge {
 
   private long lastSightNanos;
   private long lossAcceptedOn;
+  private boolean sighted;
   private boolean judging;
   private boolean recording;
   private boolean closed;
@@ -155,6 +156,17 @@ final class HistoryJudge {
       return new AdminMessage.Loss(lacking.id(), commits);
     } else if (lacking != null) {
       lossAcceptedOn = lacking.id();
+    }
+    return verdict();
+  }
+
+  /** A recovery is done once the database is in use: it may have failed over since the fence. */
+  AdminMessage verdictOnRecovery() {
+    return sighted ? verdict() : new AdminMessage.NotYet("the database has yet to answer", false);
+  }
+
+  private AdminMessage verdict() {
+    if (lacking != null && lacking.id() == lossAcceptedOn) {
       return new AdminMessage.NotYet("waiting for the cache servers " + unanswered(), true);
     }
     return switch (ruled == null ? EXAMINING : ruled.ruling()) {
@@ -225,6 +237,7 @@ final class HistoryJudge {
       }
       return;
     }
+    sighted = true;
     lastSightNanos = term.nanos();
     String objection = sighting.inLifeOf(known.wanted()).objection(known.wanted());
     if (objection != null) {

@@ -149,6 +149,11 @@ public final class Leader {
     }
   }
 
+  /** The answer to a request to recover, now that the controllers work. */
+  public AdminMessage verdictOnRecovery() {
+    return history == null ? new AdminMessage.Done() : history.verdictOnRecovery();
+  }
+
   /** The operator has accepted the loss on this instance of the database during a recovery. */
   public void inheritAcceptedLoss(long instance) {
     if (history != null) {
