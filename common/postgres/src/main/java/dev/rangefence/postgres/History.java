@@ -24,6 +24,11 @@ final class History {
           + ", format, cluster_id, rangefence.instance(), rangefence.lineage(), life,"
           + " rangefence.counts(), awaited_origin from rangefence.meta";
 
+  /** Releases up to 0.3.1 kept no record, so an admission from before the first row passes. */
+  private static final String ADMISSION_UP_TO =
+      "select coalesce(max(commits), ?), rangefence.require(?, '{}') from rangefence.slots"
+          + " where slot = -1 and commits <= ?";
+
   /** A schema, table, column or function is missing. */
   private static final Set<String> MISSING = Set.of("3F000", "42P01", "42703", "42883");
 
@@ -78,6 +83,23 @@ final class History {
       }
       CommitMark mark = new CommitMark(row.getLong(6), SqlSession.numbers(row.getArray(7)));
       return new Instance(row.getLong(4), row.getLong(5), mark);
+    }
+  }
+
+  /** See {@link dev.rangefence.store.history.RestorableStore#compare}. */
+  static Sighting compare(Connection connection, Sighting seen, CommitMark wanted)
+      throws SQLException {
+    if (!(seen instanceof Instance found) || !found.mark().isPastAdmissionOf(wanted)) {
+      return seen;
+    }
+    try (PreparedStatement query = SessionSettings.query(connection, ADMISSION_UP_TO)) {
+      query.setLong(1, wanted.lastAdmission());
+      query.setLong(2, found.id());
+      query.setLong(3, wanted.lastAdmission());
+      ResultSet row = SessionSettings.rows(query);
+      row.next();
+      CommitMark shared = found.mark().withLastAdmission(row.getLong(1));
+      return new Instance(found.id(), found.lineage(), shared);
     }
   }
 

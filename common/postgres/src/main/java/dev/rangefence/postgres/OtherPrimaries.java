@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Sighting;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -73,8 +74,8 @@ final class OtherPrimaries {
       int host, CommitMark mark, ClusterId id, long after, CompletableFuture<Boolean> found) {
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
-      if (History.lookOnce(connection, id).inLifeOf(mark).objection(mark) == null
-          && History.timeline(connection) > after) {
+      Sighting seen = History.compare(connection, History.lookOnce(connection, id), mark);
+      if (seen.inLifeOf(mark).objection(mark) == null && History.timeline(connection) > after) {
         hosts.startWith(host);
         reconnect.run();
         found.complete(true);

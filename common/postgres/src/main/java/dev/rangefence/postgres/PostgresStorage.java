@@ -174,11 +174,8 @@ public final class PostgresStorage implements ExternalStorage {
     CommitMark wanted = lanes.gate.mark();
     return inspect(current.id())
         .thenCompose(seen ->
-            seen.inLifeOf(wanted).objection(wanted) == null
-                ? completedFuture(seen)
-                : others
-                    .turnToOneWith(wanted, current.id(), 0)
-                    .thenCompose(found -> found ? inspect(current.id()) : completedFuture(seen)))
+            turnIfLacking(seen, wanted, current.id())
+                .thenCompose(turned -> turned ? inspect(current.id()) : completedFuture(seen)))
         .thenApply(sighting -> {
           lanes.gate.note(sighting);
           if (sighting instanceof Sighting.Instance found
@@ -187,6 +184,23 @@ public final class PostgresStorage implements ExternalStorage {
           }
           return sighting;
         });
+  }
+
+  private CompletableFuture<Boolean> turnIfLacking(Sighting seen, CommitMark wanted, ClusterId id) {
+    return compare(seen, wanted)
+        .thenCompose(shared ->
+            shared.inLifeOf(wanted).objection(wanted) == null
+                ? completedFuture(false)
+                : others.turnToOneWith(wanted, id, 0));
+  }
+
+  /** Completes on any thread. */
+  CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted) {
+    return seen instanceof Sighting.Instance found && found.mark().isPastAdmissionOf(wanted)
+        ? inspector
+            .submit(connection -> History.compare(connection, seen, wanted))
+            .exceptionally(PostgresStorage::unseen)
+        : completedFuture(seen);
   }
 
   CompletableFuture<Choice> lookAtLatest() {

@@ -169,6 +169,11 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
+  public CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted) {
+    return storage.compare(seen, wanted).thenApplyAsync(Function.identity(), loop);
+  }
+
+  @Override
   public CompletableFuture<Sighting> admit(long instance, long life, Token fresh) {
     return afterProofOfWait(
         instance, connection -> History.admit(connection, instance, life, fresh));

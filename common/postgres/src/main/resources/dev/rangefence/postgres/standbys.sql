@@ -38,10 +38,13 @@ begin
 end $$;
 
 -- The count of slot 0 leaps to a fresh token, which no copy can reach by admissions that failed.
+-- But a restore takes tokens back, so a former database can have leapt over its successor's count.
+-- Each count that slot 0 leaves therefore stays, as a row of slot -1 (H3).
 create or replace function rangefence.record_admission(token bigint) returns void
 language plpgsql as $$
 begin
-  perform rangefence.take_slot(0, 1, 1);
+  insert into rangefence.slots values (-1, rangefence.take_slot(0, 1, 1) / 32 - 1)
+    on conflict do nothing;
   update rangefence.slots set commits = token where slot = 0 and commits < token;
   update rangefence.meta
     set objects_id = rangefence.id_of('rangefence.objects'), slots_id = rangefence.id_of('rangefence.slots'),
@@ -61,7 +64,8 @@ begin
       and not rangefence.awaits_every_standby() then
     perform rangefence.unlock();
     set local synchronous_commit = local;
-    perform rangefence.take_slot(0, 1, 1);
+    insert into rangefence.slots values (-1, rangefence.take_slot(0, 1, 1) / 32 - 1)
+      on conflict do nothing;
     update rangefence.meta set awaited_origin = 0;
   end if;
   if rangefence.instance() = instance and (select not had_standby from rangefence.meta)

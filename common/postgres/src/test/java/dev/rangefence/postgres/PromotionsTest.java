@@ -22,6 +22,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,11 +168,51 @@ class PromotionsTest {
   }
 
   @Test
-  @ExpectedToFail("a recovery on a restored database may draw lower tokens than were lost")
   void workingControllersPassOverSuchAPrimary() {
-    CommitMark wanted = goOnWithLowerTokensThanTheFormerPrimaryHas().mark();
+    Instance successor = goOnWithLowerTokensThanTheFormerPrimaryHas();
+    assertThat(objectionTo(successor.mark())).isNotNull();
 
-    assertThat(node.look().inLifeOf(wanted).objection(wanted)).isNotNull();
+    node.store.gate().follow(new Ruling.Open(successor.id(), successor.mark()));
+    Servers.await(() -> node.look().equals(successor));
+    assertThat(node.read("door")).isEqualTo("revoked");
+  }
+
+  @Test
+  @ExpectedToFail("releases up to 0.3.1 kept no record of their admissions")
+  void alsoOneThatOnlyAnEarlierReleaseHasUsed() {
+    CommitMark wanted = goOnWithLowerTokensThanTheFormerPrimaryHas().mark();
+    primary.sql("set rangefence.guarded = yes; delete from rangefence.slots where slot = -1");
+
+    assertThat(objectionTo(wanted)).isNotNull();
+  }
+
+  /** A leader may die before it has recorded an admission, and an upgrade may follow. */
+  @Test
+  void aDatabaseHasEachCountThatItsAdmissionsHaveHadAndNoOther() {
+    admitAs(10);
+    admitAs(20);
+    primary.sql(
+        "set rangefence.guarded = yes; delete from rangefence.slots where slot = -1;"
+            + " update rangefence.meta set awaited_origin = 1");
+    node.store.reviewStandbys(node.instance().id());
+    assertThat(node.instance().mark().lastAdmission()).isEqualTo(21);
+    admitAs(30);
+    admitAs(40);
+
+    assertThat(LongStream.of(10, 20, 21, 22, 30, 39, 40, 41).boxed())
+        .filteredOn(count -> objectionTo(CommitMark.of(0, 0, count)) == null)
+        .containsExactly(10L, 20L, 21L, 30L, 40L);
+  }
+
+  private void admitAs(long token) {
+    long instance = node.instance().id();
+    assertThat(node.<Sighting>await(s -> s.admit(instance, 0, new Token(token))))
+        .isInstanceOf(Instance.class);
+  }
+
+  private @Nullable String objectionTo(CommitMark wanted) {
+    Sighting seen = node.look();
+    return node.<Sighting>await(s -> s.compare(seen, wanted)).inLifeOf(wanted).objection(wanted);
   }
 
   private Instance goOnWithLowerTokensThanTheFormerPrimaryHas() {

@@ -408,6 +408,11 @@ public final class Controller {
     }
 
     @Override
+    public boolean hasSeenThemWork() {
+      return sawVouchedLeader;
+    }
+
+    @Override
     public void onAgreed(ClusterId cluster, long wallMillis) {
       List<Address> some =
           addresses().stream().limit(Affiliation.SignOfLife.MAX_CONTROLLERS).toList();

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,6 +39,8 @@ final class FakeDatabase {
   private long life;
   private long commits;
   private long admissions;
+  private NavigableSet<Long> earlierAdmissions = new TreeSet<>();
+  private boolean successorIsUp;
   private long acknowledged;
   private boolean awaited;
   private Token foreignToken = Token.NONE;
@@ -120,11 +124,27 @@ final class FakeDatabase {
   Runnable copy() {
     long commitsThen = commits;
     long admissionsThen = admissions;
+    List<Long> earlierThen = List.copyOf(earlierAdmissions);
     return () -> {
       instance++;
       commits = commitsThen;
       admissions = admissionsThen;
+      earlierAdmissions = new TreeSet<>(earlierThen);
     };
+  }
+
+  /** Puts in place the database from which this one was restored, with every count higher. */
+  void meetTheFormerDatabase() {
+    failOver();
+    life++;
+    commits++;
+    admissions++;
+    earlierAdmissions = new TreeSet<>(List.of(0L));
+  }
+
+  /** A store that looks, and whose gate has the mark, is no longer shown a foreign token. */
+  void bringBackTheSuccessor() {
+    successorIsUp = true;
   }
 
   /** On the same timeline, so that nothing but the count tells it from a restart. */
@@ -151,6 +171,7 @@ final class FakeDatabase {
 
   private final class Client extends ForwardingStore implements RestorableStore {
     private Gate gate = new Gate(new Ruling.Open(instance, CommitMark.NONE));
+    private boolean turnedToSuccessor;
     private final Wire wire;
     private final Loop loop;
 
@@ -190,7 +211,7 @@ final class FakeDatabase {
 
     @Override
     public CompletableFuture<Token> highestToken() {
-      return super.highestToken().thenApply(foreignToken::max);
+      return super.highestToken().thenApply((turnedToSuccessor ? Token.NONE : foreignToken)::max);
     }
 
     @Override
@@ -200,12 +221,22 @@ final class FakeDatabase {
 
     @Override
     public CompletableFuture<Sighting> look() {
+      turnedToSuccessor |= successorIsUp && gate.mark().lastAdmission() == admissions;
       return later(() -> wire.cut ? new Sighting.Unreachable("cut") : now());
     }
 
     @Override
     public CompletableFuture<Choice> lookAtLatest() {
       return look().thenApply(seen -> new Choice(seen, "db1", ahead, unheard));
+    }
+
+    @Override
+    public CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted) {
+      Long shared = earlierAdmissions.floor(wanted.lastAdmission());
+      return CompletableFuture.completedFuture(
+          shared != null && seen instanceof Instance found && found.mark().isPastAdmissionOf(wanted)
+              ? new Instance(found.id(), found.lineage(), found.mark().withLastAdmission(shared))
+              : seen);
     }
 
     @Override
@@ -235,6 +266,7 @@ final class FakeDatabase {
     }
 
     private Instance admitted(Token fresh) {
+      earlierAdmissions.add(admissions);
       admissions = Math.max(admissions + 1, fresh.value());
       confirmedByLife = commits;
       return now();

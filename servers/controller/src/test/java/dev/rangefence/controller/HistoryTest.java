@@ -300,6 +300,59 @@ class HistoryTest {
   }
 
   @Test
+  void aFormerDatabaseIsRefusedThoughEachOfItsCountsIsHigher() {
+    start(1);
+    database.meetTheFormerDatabase();
+    cluster.runFor(seconds(5));
+    assertRefused();
+
+    assertThat(acceptLoss()).isEqualTo(1);
+    cluster.settle(seconds(5));
+    assertThat(commit(owner)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesARecoveryTakeItWhileTheServersOrTheControllersKnowBetter(boolean controllersKnow) {
+    start(1);
+    if (controllersKnow) {
+      cluster.owners.values().forEach(each -> each.process.crash());
+      database.meetTheFormerDatabase();
+      database.showToken(new Token(1L << 38));
+      List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
+      cluster.runFor(seconds(5));
+    } else {
+      loseControllers(database::meetTheFormerDatabase);
+    }
+
+    assertRecoveryStops(cluster.admin.recover(), "accept-loss");
+  }
+
+  /** Controllers that have just started may be a copy, whose mark only a former database has. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHaltOverItsTokensEndsOnceItsSuccessorIsBackUnlessAllHaveRestarted(boolean restarted) {
+    start(1);
+    database.showToken(new Token(1L << 38));
+    cluster.runFor(seconds(5));
+    assertThatThrownBy(cluster::status).hasMessageContaining("older than storage");
+    if (restarted) {
+      List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+      List.of("controller-1", "controller-2", "controller-3").forEach(cluster::startController);
+    }
+
+    database.bringBackTheSuccessor();
+    cluster.runFor(seconds(25));
+
+    if (restarted) {
+      assertThatThrownBy(cluster::status).hasMessageContaining("older than storage");
+    } else {
+      assertThat(cluster.status().unsettledRanges()).isZero();
+      assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+    }
+  }
+
+  @Test
   void aLeaderThatCannotSeeARestartGivesWay() {
     start(1);
     cluster.wires.get(cluster.leader()).cut = true;

@@ -13,12 +13,34 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Takes one rule out of a recovery on a database (H9), and requires a story to show it. */
+/** Takes one rule out of the checks of a database (H3, H9), and requires a story to show it. */
 final class PlantedBugsTest {
   private static final String CHECK = "controller.witness.DatabaseCheck";
   private static final String UNNOTICED = "the recovery ended without an acknowledged commit";
+  private static final String PASSED = "a former database passed for its successor";
 
   @TempDir Path folder;
+
+  /** The database that a restore has replaced comes back, with every count higher. */
+  public static final class FormerDatabase {
+    private FormerDatabase() {}
+
+    public static @Nullable String failureOf(Path folder) {
+      FakeDatabase database = new FakeDatabase();
+      ControlPlane cluster =
+          new ControlPlane(1, folder, ControllerSettings.defaults().withRanges(8), 3, database);
+      database.meetTheFormerDatabase();
+      cluster.runFor(ofSeconds(5));
+      return cluster.ownerAt(0) == null ? null : PASSED;
+    }
+  }
+
+  @Test
+  void aFormerDatabasePassesOnlyIfAnyHigherAdmissionWillDo() {
+    Mutant mutant = new Mutant("store.history.CommitMark", "isPastAdmissionOf", Mutant::returnFalse);
+    assertThat(FormerDatabase.failureOf(folder.resolve("sound"))).isNull();
+    assertThat(mutant.failureOf(FormerDatabase.class, folder.resolve("mutant"))).isEqualTo(PASSED);
+  }
 
   /** The controllers' disks are lost with a commit, of which one cache server knows. */
   public static final class LostCommit {

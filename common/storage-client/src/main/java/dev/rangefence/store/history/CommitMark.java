@@ -63,9 +63,22 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
             .toList());
   }
 
-  /** Of two copies of a database, the one that the controllers chose last has the higher one. */
+  /** A restore takes tokens back, so a copy with a higher one need not have had this one. */
   public long lastAdmission() {
     return count(ADMISSIONS);
+  }
+
+  /** Whether only the database can say if it has had the last admission of {@code other}. */
+  public boolean isPastAdmissionOf(CommitMark other) {
+    return other.lastAdmission() > 0 && lastAdmission() > other.lastAdmission();
+  }
+
+  public CommitMark withLastAdmission(long admission) {
+    return new CommitMark(
+        life,
+        IntStream.range(0, SLOTS)
+            .mapToObj(slot -> slot == ADMISSIONS ? admission : count(slot))
+            .toList());
   }
 
   /** This mark without the commits since then. */

@@ -26,6 +26,12 @@ public interface RestorableStore extends Store {
   CompletableFuture<Choice> lookAtLatest();
 
   /**
+   * Yields {@code seen} without its admissions after the last one of {@code wanted}. If it never had
+   * that one, it then lacks a commit, however high its counts are (H3).
+   */
+  CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted);
+
+  /**
    * Makes a commit on {@code instance}, which is in life {@code life}, that no other copy has (H2).
    * Yields the instance only if that is durable, and if commits wait for a standby that is named.
    *

@@ -216,7 +216,10 @@ final class HistoryJudge {
       boolean complete = isClosedToAll();
       Evidence known =
           new Evidence(acknowledged, complete, complete ? absentees.names() : List.of());
-      store.look().thenAccept(sighting -> judge(sighting, known));
+      store
+          .look()
+          .thenCompose(seen -> store.compare(seen, known.wanted()))
+          .thenAccept(sighting -> judge(sighting, known));
     }
   }
 

@@ -51,7 +51,7 @@ public final class DatabaseCheck {
     this.term = term;
   }
 
-  /** Notes what a cache server has acknowledged. */
+  /** Notes what a cache server has acknowledged, or controllers that are not empty know of. */
   public void hear(CommitMark mark) {
     heard = heard.max(mark);
   }
@@ -103,23 +103,29 @@ public final class DatabaseCheck {
     CommitMark wanted = heard; // Commits that come after the look would seem to be missing.
     database
         .lookAtLatest()
-        .thenAcceptAsync(
-            choice -> {
-              noteLoss(null, null);
-              noteUnheard(choice.unheard().keySet());
-              Sighting seen = choice.found();
-              if (!(seen instanceof Instance found)) {
-                fit.completeExceptionally(
-                    new IllegalStateException("the database cannot be used: " + seen));
-              } else if (isFit(choice, found, wanted)) {
-                // The next leader may first meet a former primary, and must know better.
-                term.commit(new Command.RaiseMark(found.mark().ofLastAdmission()))
-                    .thenRun(() -> fit.complete(found));
-              } else {
-                term.after(PAUSE, () -> look(database, fit));
-              }
-            },
-            term::soon);
+        .thenAccept(choice ->
+            database
+                .compare(choice.found(), wanted)
+                .thenAcceptAsync(seen -> decide(database, choice, seen, wanted, fit), term::soon));
+  }
+
+  private void decide(
+      RestorableStore database,
+      Choice choice,
+      Sighting seen,
+      CommitMark wanted,
+      CompletableFuture<Instance> fit) {
+    noteLoss(null, null);
+    noteUnheard(choice.unheard().keySet());
+    if (!(choice.found() instanceof Instance found && seen instanceof Instance compared)) {
+      fit.completeExceptionally(new IllegalStateException("the database cannot be used: " + seen));
+    } else if (isFit(choice, compared, wanted)) {
+      // The next leader may first meet a former primary, and must know better.
+      term.commit(new Command.RaiseMark(found.mark().ofLastAdmission()))
+          .thenRun(() -> fit.complete(found));
+    } else {
+      term.after(PAUSE, () -> look(database, fit));
+    }
   }
 
   private boolean isFit(Choice choice, Instance found, CommitMark wanted) {

@@ -19,6 +19,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.history.RestorableStore;
+import dev.rangefence.store.history.Ruling;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -88,6 +89,9 @@ public final class StorageWitness {
 
     /** Whether the next leader may have forgotten map epochs that are still in use. */
     boolean needsNewMap();
+
+    /** Whether this process has seen these controllers at work, so they are no restored copy. */
+    boolean hasSeenThemWork();
   }
 
   private final LeaderTerm leaderTerm;
@@ -224,8 +228,8 @@ public final class StorageWitness {
     afterNextLook.clear();
     long wallMillis = leaderTerm.loop().clock().wallMillis();
     ClusterId ours = state.witnessState().cluster();
-    survey
-        .survey(ours)
+    leaveFormerDatabase()
+        .thenCompose(_ -> survey.survey(ours))
         .thenComposeAsync(
             found -> ours == null ? identify(found) : examine(ours, found), leaderTerm::soon)
         .whenCompleteAsync(
@@ -243,6 +247,22 @@ public final class StorageWitness {
               }
             },
             leaderTerm::soon);
+  }
+
+  /**
+   * A former database can have tokens above those of its restored successor, and so cause a halt. A
+   * look turns to the host that has the mark. Restored controllers must not: theirs may be on a
+   * former database alone.
+   */
+  private CompletableFuture<?> leaveFormerDatabase() {
+    Halt halt = state.witnessState().halt();
+    if (store instanceof RestorableStore database
+        && (halt == Halt.STATE_OLD || halt == Halt.VOTER_AWAY)
+        && listener.hasSeenThemWork()) {
+      database.gate().follow(new Ruling.Open(state.database().id(), state.database().mark()));
+      return database.look();
+    }
+    return completedFuture(null);
   }
 
   /** One failed look may have met an election. */
@@ -404,6 +424,7 @@ public final class StorageWitness {
     // chance.
     Token fence =
         skipFrom(new Token(highest.value() + leaderTerm.loop().random().nextInt(RECOVERY_SKIP)));
+    databaseCheck.hear(state.database().mark());
     Recovery running = new Recovery(leaderTerm, store, fence, databaseCheck);
     recovery = running;
     boolean begun = state.hasBegun();
