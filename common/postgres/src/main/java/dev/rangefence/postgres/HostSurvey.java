@@ -23,7 +23,9 @@ final class HostSurvey {
   private static final String QUERY =
       "select cluster_id, life, array_replace(rangefence.counts(), null, 0::bigint),"
           + " had_standby, case when pg_is_in_recovery() then ''"
-          + " else left(pg_walfile_name(pg_current_wal_lsn()), 8) end from rangefence.meta";
+          + " else left(pg_walfile_name(pg_current_wal_lsn()), 8) end,"
+          + " rangefence.awaited_standbys() > (select count(*) from pg_stat_replication)"
+          + " from rangefence.meta";
 
   /** Of two with the same commits, the former primary may wait for the other as its standby. */
   private static final Comparator<Answer> BY_PROGRESS =
@@ -37,9 +39,9 @@ final class HostSurvey {
    * @param timeline in eight hexadecimal digits, or empty if it is no primary
    */
   private record Answer(
-      int host, CommitMark mark, boolean hadStandby, String timeline, @Nullable String failure) {
+      int host, CommitMark mark, boolean hadStandby, String timeline, boolean stalled, @Nullable String failure) {
     static Answer none(int host, String why) {
-      return new Answer(host, CommitMark.NONE, false, "", why);
+      return new Answer(host, CommitMark.NONE, false, "", false, why);
     }
 
     /** Only under one admission are equal counts the same commits, as only one instance writes. */
@@ -96,7 +98,7 @@ final class HostSurvey {
             .map(each -> hosts.nameOf(each.host()))
             .toList();
     String name = candidate().map(hosts::nameOf).orElse("the primary");
-    return new Choice(seen, name, ahead, unheard);
+    return new Choice(seen, name, ahead, unheard, latest().filter(Answer::stalled).isPresent());
   }
 
   private Optional<Answer> latest() {
@@ -111,7 +113,7 @@ final class HostSurvey {
         return Answer.none(host, "its tables are not this cluster's");
       }
       CommitMark mark = new CommitMark(row.getLong(2), SqlSession.numbers(row.getArray(3)));
-      return new Answer(host, mark, row.getBoolean(4), row.getString(5), null);
+      return new Answer(host, mark, row.getBoolean(4), row.getString(5), row.getBoolean(6), null);
     } catch (SQLException e) {
       return Answer.none(host, NotApplied.describe(e));
     }

@@ -248,6 +248,21 @@ class PromotionsTest {
   }
 
   @Test
+  void butTheyLearnThatItTakesNoCommit() {
+    name("*");
+    assertThat(choiceAt(both()).stalled()).isFalse();
+    promoteOnceCaughtUp();
+    primary.sql(
+        "set synchronous_commit = local; set rangefence.guarded = yes;"
+            + " select rangefence.take_slot(1, 27, 1)");
+    Servers.await(() -> primary.sql("select count(*) from pg_stat_replication").equals("0"));
+
+    Choice choice = choiceAt(both());
+    assertThat(choice.name()).isEqualTo(nameOf(primary));
+    assertThat(choice.stalled()).isTrue();
+  }
+
+  @Test
   void norOneWhoseStandbyHasMore() throws IOException {
     primary.backUpTo(folder.resolve("backup"), false);
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);

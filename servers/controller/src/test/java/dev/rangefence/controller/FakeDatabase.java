@@ -41,6 +41,7 @@ final class FakeDatabase {
   private long admissions;
   private NavigableSet<Long> earlierAdmissions = new TreeSet<>();
   private boolean successorIsUp;
+  private boolean stalled;
   private long acknowledged;
   private boolean awaited;
   private Token foreignToken = Token.NONE;
@@ -113,6 +114,11 @@ final class FakeDatabase {
   /** These other hosts have commits that this database lacks from now on, and the rest none. */
   void divergeFrom(String... hosts) {
     ahead = List.of(hosts);
+  }
+
+  /** Whether a survey finds that commits wait for a standby which is away. */
+  void stall(boolean on) {
+    stalled = on;
   }
 
   void failOverToASynchronousStandby() {
@@ -227,7 +233,7 @@ final class FakeDatabase {
 
     @Override
     public CompletableFuture<Choice> lookAtLatest() {
-      return look().thenApply(seen -> new Choice(seen, "db1", ahead, unheard));
+      return look().thenApply(seen -> new Choice(seen, "db1", ahead, unheard, stalled));
     }
 
     @Override

@@ -537,6 +537,25 @@ class HistoryTest {
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveryNamesAPrimaryWhoseStandbyStaysAway(boolean briefly) {
+    start(1);
+    loseControllers(() -> database.stall(true));
+    var recovery = cluster.admin.withTimeout(seconds(50)).recover();
+
+    if (briefly) {
+      cluster.runFor(seconds(12));
+    } else {
+      assertRecoveryStops(recovery, "db1 takes no commit");
+    }
+
+    database.stall(false);
+    cluster.runFor(seconds(25));
+    assertThat(recovery.isCompletedExceptionally()).isNotEqualTo(briefly);
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
   @Test
   void aLeaderThatDiesAsItsRecoveryEndsLeavesWordOfTheDatabaseThatItChose() {
     start(1);

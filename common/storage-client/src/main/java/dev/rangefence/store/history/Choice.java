@@ -8,9 +8,11 @@ import java.util.Map;
  *
  * @param ahead the other servers that have commits which it lacks, or may
  * @param unheard the servers whose commits could not be read, each with the reason
+ * @param stalled whether its commits wait for more standbys than follow it
  */
-public record Choice(Sighting found, String name, List<String> ahead, Map<String, String> unheard) {
+public record Choice(
+    Sighting found, String name, List<String> ahead, Map<String, String> unheard, boolean stalled) {
   public static Choice undisputed(Sighting found) {
-    return new Choice(found, "the primary", List.of(), Map.of());
+    return new Choice(found, "the primary", List.of(), Map.of(), false);
   }
 }

@@ -46,6 +46,7 @@ public final class DatabaseCheck {
   private boolean disputed;
   private Set<String> unheard = Set.of();
   private long unheardSinceNanos;
+  private long stalledSinceNanos;
 
   DatabaseCheck(LeaderTerm term) {
     this.term = term;
@@ -95,6 +96,7 @@ public final class DatabaseCheck {
   CompletableFuture<Instance> run(RestorableStore database) {
     CompletableFuture<Instance> fit = new CompletableFuture<>();
     unheard = Set.of(); // They may have answered since an earlier run.
+    stalledSinceNanos = term.nanos() + LISTENING.toNanos();
     term.after(LISTENING, () -> look(database, fit));
     return fit;
   }
@@ -117,9 +119,12 @@ public final class DatabaseCheck {
       CompletableFuture<Instance> fit) {
     noteLoss(null, null);
     noteUnheard(choice.unheard().keySet());
+    if (!choice.stalled()) {
+      stalledSinceNanos = term.nanos();
+    }
     if (!(choice.found() instanceof Instance found && seen instanceof Instance compared)) {
       fit.completeExceptionally(new IllegalStateException("the database cannot be used: " + seen));
-    } else if (isFit(choice, compared, wanted)) {
+    } else if (isFit(choice, compared, wanted) && takesCommits(choice)) {
       // The next leader may first meet a former primary, and must know better.
       term.commit(new Command.RaiseMark(found.mark().ofLastAdmission()))
           .thenRun(() -> fit.complete(found));
@@ -151,6 +156,19 @@ public final class DatabaseCheck {
     objection = describeSilence(choice);
     consentWouldDo = true;
     return false;
+  }
+
+  /** The fence would wait without a word. A standby that only restarts is back sooner. */
+  private boolean takesCommits(Choice choice) {
+    if (choice.stalled() && term.passed(SILENCE, stalledSinceNanos)) {
+      objection =
+          ("%1$s takes no commit, since a synchronous standby does not follow it. The recovery goes"
+                  + " on by itself once that is back. If it was promoted, stop %1$s and run"
+                  + " 'rangefence recover --without-missing', which gives up the commits that only"
+                  + " %1$s has")
+              .formatted(choice.name());
+    }
+    return !choice.stalled();
   }
 
   private static String describeDispute(Choice choice) {
