@@ -88,7 +88,34 @@ Found by a model that tested the operator's tools. A dump was restored on a seco
 **That was not enough.** On real processes the leader had begun a life on the first host in the second before it halted. It then refused the right host for lacking the wrong one's commits.
 So no life begins on a database with a token above the fresh floor. `HistoryTest.noLifeBeginsOnADatabaseWithTokensThatTheseControllersNeverIssued` shows it.
 
-**Left, for lack of time.** By reasoning, that check misses the host once the cluster's tokens have passed its own with no admission since, and writes would then be lost. Until then the controllers halt if they meet that host, until it is stopped. `workingControllersPassOverSuchAPrimary` is expected to fail. A mark would have to name its admission exactly. The wall clock could order recoveries, but nothing else here trusts it.
+That check misses the host once the cluster's tokens have passed its own. And controllers that had met it stayed halted, since only a working leader looks for another host.
+
+### A mark names its admission exactly
+
+**Fix (H3).** Each count that slot 0 leaves stays in the database, as a row of slot -1. A database whose admission is above the mark's must have the mark's among those rows. Otherwise it lacks a commit like any other, and is passed over or refused.
+The leader, the choice of a host and a recovery all ask this. It costs one query, and only while the two admissions differ. No message and no table has a new shape.
+
+A leader that is halted as older than storage now looks for the host with its mark, so the halt ends once the successor answers.
+
+**Wrong guess.** [Above](#a-recovery-went-on-with-a-database-that-lacked-acknowledged-writes) we dropped the suspicion that a recovery should ask the mark of controllers that are not empty. A former database has tokens that they never issued, and lacks their commits. It is asked now.
+
+**Options.**
+
+| Option | Why not |
+|---|---|
+| Require the same admission | A leader that dies between its commit and its record would have the database refused after a plain crash. It is `BUG_ONLY_LATEST_ADMISSION_WILL_DO` in the model |
+| Put the wall clock into a recovery's skip | A clock that is behind would lose writes, and controllers that are restored with their database make no recovery |
+| Record only the life that a life began from | Two histories can share a life, if files and controllers are restored together |
+| A new column or table | One stops subscribers, and the other stops `pg_restore --clean` of an older dump |
+
+**Controllers that have all restarted stay halted** until the former database is stopped. To them it looks just as if they were a restored copy, whose mark only a former database still has: one host has the mark and no foreign token, and the other the reverse. To turn would then lose writes.
+
+**Data of earlier releases** has no such rows. If its life is later than the mark's, it is refused. That is wrong, and needs `accept-loss`, if an old leader died just as it began a life and the upgrade came next, or if controllers are restored from before a fail-over that an old release made.
+Within one life it passes, since a plain crash of an old release can leave the same state, and nothing tells the two apart. `PromotionsTest.evenIfItIsInItsSuccessorsLife` is expected to fail.
+
+**Tests.** `PromotionsTest.workingControllersPassOverSuchAPrimary` and the three after it, `HistoryTest.aFormerDatabaseIsRefusedThoughEachOfItsCountsIsHigher` and the two after it, `PlantedBugsTest`, and `model/lives.pml`.
+
+**Cost.** One small row for each restart or fail-over, which is never deleted.
 
 ## A former primary that waits for its successor
 
@@ -96,4 +123,8 @@ Found by the same model. A synchronous standby was promoted, its primary booted,
 
 **Fix.** Among equals it takes the later timeline. `PromotionsTest.ofTwoWithTheSameCommitsTheyTakeThePromotedOne` shows it.
 
-**Left, for lack of time.** If the former primary has one more commit, it is still taken, and the recovery waits until it is stopped. `alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed` is expected to fail. The record of H6 could show that the commit was never acknowledged.
+**If the former primary has one more commit,** it is still the one proposed. A primary that has fewer standbys than its commits wait for now gets no fence, and after 10 s `recover` and `status` name it and say what to do.
+`PromotionsTest.butTheyLearnThatItTakesNoCommit` and `HistoryTest.aRecoveryNamesAPrimaryWhoseStandbyStaysAway` show that.
+
+**Why it does not turn by itself.** The record of H6 says that each commit waited for some standby, not for which. A standby that was put back to an earlier copy of itself, and then promoted, has the same record and lacks acknowledged commits.
+A working leader has its mark to tell the two apart, but a recovery may have none. So the operator decides, and `alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed` is still expected to fail.

@@ -24,7 +24,6 @@ final class History {
           + ", format, cluster_id, rangefence.instance(), rangefence.lineage(), life,"
           + " rangefence.counts(), awaited_origin from rangefence.meta";
 
-  /** Releases up to 0.3.1 kept no record, so an admission from before the first row passes. */
   private static final String ADMISSION_UP_TO =
       "select coalesce(max(commits), ?), rangefence.require(?, '{}') from rangefence.slots"
           + " where slot = -1 and commits <= ?";
@@ -93,7 +92,8 @@ final class History {
       return seen;
     }
     try (PreparedStatement query = SessionSettings.query(connection, ADMISSION_UP_TO)) {
-      query.setLong(1, wanted.lastAdmission());
+      // Releases up to 0.3.1 kept no record. Within one life, a plain crash can leave them ahead.
+      query.setLong(1, found.mark().life() > wanted.life() ? 0 : wanted.lastAdmission());
       query.setLong(2, found.id());
       query.setLong(3, wanted.lastAdmission());
       ResultSet row = SessionSettings.rows(query);

@@ -178,12 +178,20 @@ class PromotionsTest {
   }
 
   @Test
-  @ExpectedToFail("releases up to 0.3.1 kept no record of their admissions")
   void alsoOneThatOnlyAnEarlierReleaseHasUsed() {
     CommitMark wanted = goOnWithLowerTokensThanTheFormerPrimaryHas().mark();
-    primary.sql("set rangefence.guarded = yes; delete from rangefence.slots where slot = -1");
+    forgetAdmissions();
 
     assertThat(objectionTo(wanted)).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail("releases up to 0.3.1 kept no record of their admissions")
+  void evenIfItIsInItsSuccessorsLife() {
+    admitAs(90);
+    forgetAdmissions();
+
+    assertThat(objectionTo(CommitMark.of(0, 0, 9))).isNotNull();
   }
 
   /** A leader may die before it has recorded an admission, and an upgrade may follow. */
@@ -191,9 +199,8 @@ class PromotionsTest {
   void aDatabaseHasEachCountThatItsAdmissionsHaveHadAndNoOther() {
     admitAs(10);
     admitAs(20);
-    primary.sql(
-        "set rangefence.guarded = yes; delete from rangefence.slots where slot = -1;"
-            + " update rangefence.meta set awaited_origin = 1");
+    forgetAdmissions();
+    primary.sql("set rangefence.guarded = yes; update rangefence.meta set awaited_origin = 1");
     node.store.reviewStandbys(node.instance().id());
     assertThat(node.instance().mark().lastAdmission()).isEqualTo(21);
     admitAs(30);
@@ -202,6 +209,10 @@ class PromotionsTest {
     assertThat(LongStream.of(10, 20, 21, 22, 30, 39, 40, 41).boxed())
         .filteredOn(count -> objectionTo(CommitMark.of(0, 0, count)) == null)
         .containsExactly(10L, 20L, 21L, 30L, 40L);
+  }
+
+  private void forgetAdmissions() {
+    primary.sql("set rangefence.guarded = yes; delete from rangefence.slots where slot = -1");
   }
 
   private void admitAs(long token) {
