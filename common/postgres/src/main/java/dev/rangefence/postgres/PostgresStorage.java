@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * tools. Cache servers and controllers set the gate by the leading controller's rulings.
  */
 public final class PostgresStorage implements ExternalStorage {
+  static final String NO_SUCH_DATABASE = "3D000";
+
   private static final Logger LOG = System.getLogger(PostgresStorage.class.getName());
-  private static final String NO_SUCH_DATABASE = "3D000";
   private static final String TLS_ADVICE =
       " A node with TLS verifies its database. Add sslrootcert=FILE to the address, with the"
           + " authority of the server's certificate, or sslmode=disable to send values in the"
@@ -90,7 +91,7 @@ public final class PostgresStorage implements ExternalStorage {
     contact(tls, false);
   }
 
-  /** Like {@link #start}, but creates the schema if there is none. It is for controllers. */
+  /** Like {@link #start}, but creates the schema if no named host has one. It is for controllers. */
   public void startOrCreate(boolean tls) {
     contact(tls, true);
   }
@@ -106,10 +107,8 @@ public final class PostgresStorage implements ExternalStorage {
                 .formatted(pooled.getSslMode()));
       }
     }
-    try (Connection connection = pooled.getConnection()) {
-      if (Schema.prepare(connection, cluster, tie.id(), mayCreate)) {
-        meet(connection);
-      }
+    try {
+      prepare(mayCreate);
       pooled.stopLearning();
     } catch (SQLException e) {
       close();
@@ -118,6 +117,16 @@ public final class PostgresStorage implements ExternalStorage {
     } catch (UnfitDatabaseException e) {
       close();
       throw e;
+    }
+  }
+
+  private void prepare(boolean mayCreate) throws SQLException {
+    try (Connection connection = pooled.getConnection()) {
+      if (mayCreate && TableSearch.turnsElsewhere(pooled, connection)) {
+        prepare(true);
+      } else if (Schema.prepare(connection, cluster, tie.id(), mayCreate)) {
+        meet(connection);
+      }
     }
   }
 

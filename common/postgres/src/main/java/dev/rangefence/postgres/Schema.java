@@ -75,6 +75,10 @@ final class Schema {
     bringUpToDate(connection, cluster, id, false);
   }
 
+  static boolean exists(Connection connection) throws SQLException {
+    return routinesIn(connection) > 0;
+  }
+
   static String unknownFormat(int format) {
     return "its tables are in format " + format + ", and this release knows up to " + FORMAT;
   }

@@ -300,6 +300,24 @@ class PromotionsTest {
     assertThat(choiceAt(standby.url()).unheard()).isEmpty();
   }
 
+  @Test
+  void noTablesAreCreatedOnAnEmptyPrimaryWhileAnotherHostMayHaveThem() throws IOException {
+    another = Servers.start(folder.resolve("empty"));
+    String emptyFirst = standby.url().replace("//", "//" + nameOf(another) + ",");
+    awaitReplay();
+    assertThatThrownBy(() -> new Node(emptyFirst).close())
+        .hasMessageContainingAll(nameOf(standby), "it is a standby");
+
+    standby.promote();
+    try (Node controller = new Node(emptyFirst)) {
+      assertThat(controller.read("door")).isEqualTo("granted");
+    }
+
+    standby.close();
+    assertThatThrownBy(() -> new Node(emptyFirst).close()).hasMessageContaining(nameOf(standby));
+    assertThat(another.sql("select to_regnamespace('rangefence') is null")).isEqualTo("t");
+  }
+
   private void promoteOnceCaughtUp() {
     awaitReplay();
     standby.promote();
