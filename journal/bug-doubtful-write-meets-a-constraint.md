@@ -21,3 +21,6 @@ Letting the key's next write be that fence is the way left. It needs a key that 
 
 Another way is to end the session that carried the first attempt, after which a rejection could end the write as unknown. Behind a pooler no session can be named, and the store would need a new outcome for a write. It was not tried either:
 both ways change the path of every commit, and there was no time to test that.
+
+A third way would leave the key and its version alone: the database records the write's version as void, under the lock that an install takes, and every write looks for such a record.
+That needs one more probe in each commit, a new call of both stores, and a case in the model. It was designed but not written, since the simulation could not have been run on it in the time left.
