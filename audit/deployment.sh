@@ -127,6 +127,7 @@ deploy() {
   gateway=$(address_of gateway-1)
   if [[ $store == postgres ]]; then
     create_database
+    on_second create_database # Every named host must answer at the first start.
     linked=("jdbc:postgresql://127.0.0.1:$((port + 99)),127.0.0.1:$((port + 97))/postgres?user=audit" audit)
     settings=("store = ${linked[0]}")
   else
@@ -134,6 +135,7 @@ deploy() {
   fi
   configure controller-{1,2,3}
   revive "${nodes[@]}"
+  [[ $store != postgres ]] || on_second postgres pg_ctl stop -m fast
   recorder users "$caches" "$gateway"
   recorder sharers "$caches"
   start_recorders "${linked[@]}"

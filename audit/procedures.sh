@@ -341,7 +341,7 @@ restore_postgres_cluster() {
   erase controller-{1,2,3}
   launch controller-{1,2,3} cache-{1,2,3}
   expect_exit 0 answers controller-1 503 "rangefence recover"
-  must recover --yes
+  must recover --yes --without-missing
   await_nodes cache-{1,2,3}
 
   say "the dump is loaded over a later write, whose loss is accepted"
