@@ -39,7 +39,12 @@ final class HostSurvey {
    * @param timeline in eight hexadecimal digits, or empty if it is no primary
    */
   private record Answer(
-      int host, CommitMark mark, boolean hadStandby, String timeline, boolean stalled, @Nullable String failure) {
+      int host,
+      CommitMark mark,
+      boolean hadStandby,
+      String timeline,
+      boolean stalled,
+      @Nullable String failure) {
     static Answer none(int host, String why) {
       return new Answer(host, CommitMark.NONE, false, "", false, why);
     }

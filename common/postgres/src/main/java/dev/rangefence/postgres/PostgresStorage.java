@@ -91,7 +91,9 @@ public final class PostgresStorage implements ExternalStorage {
     contact(tls, false);
   }
 
-  /** Like {@link #start}, but creates the schema if no named host has one. It is for controllers. */
+  /**
+   * Like {@link #start}, but creates the schema if no named host has one. It is for controllers.
+   */
   public void startOrCreate(boolean tls) {
     contact(tls, true);
   }

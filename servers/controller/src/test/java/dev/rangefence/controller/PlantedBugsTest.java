@@ -37,7 +37,8 @@ final class PlantedBugsTest {
 
   @Test
   void aFormerDatabasePassesOnlyIfAnyHigherAdmissionWillDo() {
-    Mutant mutant = new Mutant("store.history.CommitMark", "isPastAdmissionOf", Mutant::returnFalse);
+    Mutant mutant =
+        new Mutant("store.history.CommitMark", "isPastAdmissionOf", Mutant::returnFalse);
     assertThat(FormerDatabase.failureOf(folder.resolve("sound"))).isNull();
     assertThat(mutant.failureOf(FormerDatabase.class, folder.resolve("mutant"))).isEqualTo(PASSED);
   }

@@ -26,8 +26,8 @@ public interface RestorableStore extends Store {
   CompletableFuture<Choice> lookAtLatest();
 
   /**
-   * Yields {@code seen} without its admissions after the last one of {@code wanted}. If it never had
-   * that one, it then lacks a commit, however high its counts are (H3).
+   * Yields {@code seen} without its admissions after the last one of {@code wanted}. If it never
+   * had that one, it then lacks a commit, however high its counts are (H3).
    */
   CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted);
 
