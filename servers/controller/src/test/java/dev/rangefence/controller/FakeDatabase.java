@@ -7,6 +7,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ForwardingStore;
+import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.history.Choice;
@@ -40,6 +41,7 @@ final class FakeDatabase {
   private long commits;
   private long admissions;
   private NavigableSet<Long> earlierAdmissions = new TreeSet<>();
+  private Token formerToken = Token.NONE;
   private boolean successorIsUp;
   private boolean stalled;
   private long acknowledged;
@@ -148,7 +150,12 @@ final class FakeDatabase {
     earlierAdmissions = new TreeSet<>(List.of(0L));
   }
 
-  /** A store that looks, and whose gate has the mark, is no longer shown a foreign token. */
+  /** Unlike one of {@link #showToken}, the controllers' search finds it, and they halt. */
+  void showTheFormerDatabasesToken() {
+    formerToken = new Token(1L << 38);
+  }
+
+  /** A store that looks, and whose gate has the mark, is no longer shown that token. */
   void bringBackTheSuccessor() {
     successorIsUp = true;
   }
@@ -217,7 +224,14 @@ final class FakeDatabase {
 
     @Override
     public CompletableFuture<Token> highestToken() {
-      return super.highestToken().thenApply((turnedToSuccessor ? Token.NONE : foreignToken)::max);
+      return super.highestToken().thenApply(foreignToken::max);
+    }
+
+    @Override
+    public CompletableFuture<HighestToken> highestTokenOfGroup(long position) {
+      Token shown = turnedToSuccessor ? Token.NONE : formerToken;
+      return super.highestTokenOfGroup(position)
+          .thenApply(found -> new HighestToken(found.token().max(shown), found.tablets()));
     }
 
     @Override

@@ -318,7 +318,7 @@ class HistoryTest {
     if (controllersKnow) {
       cluster.owners.values().forEach(each -> each.process.crash());
       database.meetTheFormerDatabase();
-      database.showToken(new Token(1L << 38));
+      database.showTheFormerDatabasesToken();
       List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
       cluster.runFor(seconds(5));
     } else {
@@ -333,7 +333,7 @@ class HistoryTest {
   @ValueSource(booleans = {false, true})
   void aHaltOverItsTokensEndsOnceItsSuccessorIsBackUnlessAllHaveRestarted(boolean restarted) {
     start(1);
-    database.showToken(new Token(1L << 38));
+    database.showTheFormerDatabasesToken();
     cluster.runFor(seconds(5));
     assertThatThrownBy(cluster::status).hasMessageContaining("older than storage");
     if (restarted) {
