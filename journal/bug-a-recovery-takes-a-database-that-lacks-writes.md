@@ -128,3 +128,12 @@ Found by the same model. A synchronous standby was promoted, its primary booted,
 
 **Why it does not turn by itself.** The record of H6 says that each commit waited for some standby, not for which. A standby that was put back to an earlier copy of itself, and then promoted, has the same record and lacks acknowledged commits.
 A working leader has its mark to tell the two apart, but a recovery may have none. So the operator decides, and `alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed` is still expected to fail.
+
+## A standby that has yet to replay
+
+Found by a model that tested the stores. A delayed standby had confirmed a write, the primary was lost, and a lagging standby was promoted. `recover --without-missing` exited with 0 without that write, though the delayed standby answered.
+
+**Cause.** The survey reads a standby's rows, and so sees only what it has replayed.
+
+**Left, for lack of time.** No fix was tried. A standby that has received more than it has replayed could count as ahead. But a healthy one is often in that state under load, and one whose log ends in half a record may stay in it, so that needs a test of its own.
+`PromotionsTest.norOneWhoseStandbyHasYetToReplayMore` is expected to fail.

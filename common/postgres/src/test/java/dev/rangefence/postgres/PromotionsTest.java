@@ -287,6 +287,24 @@ class PromotionsTest {
   }
 
   @Test
+  @ExpectedToFail("a standby shows only what it has replayed")
+  void norOneWhoseStandbyHasYetToReplayMore() throws IOException {
+    primary.backUpTo(folder.resolve("backup"), false);
+    awaitReplay();
+    standby.sql("select pg_wal_replay_pause()");
+    Servers.await(() -> standby.sql("select pg_get_wal_replay_pause_state()").equals("paused"));
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+    String written = primary.sql("select pg_current_wal_flush_lsn()");
+    Servers.await(
+        () -> standby.sql("select pg_last_wal_receive_lsn() >= '" + written + "'").equals("t"));
+
+    primary.close();
+    primary = Servers.start(folder.resolve("backup"));
+
+    assertThat(choiceAt(both()).ahead()).containsExactly(nameOf(standby));
+  }
+
+  @Test
   void theyMissAPrimaryThatIsDownWhetherOrNotItIsNamed() {
     assertThat(admit()).isInstanceOf(Instance.class);
     promoteOnceCaughtUp();
