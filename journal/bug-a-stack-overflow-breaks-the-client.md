@@ -11,3 +11,5 @@ Not covered: a class that is first loaded at that depth, a recursion on the loop
 Cost: those frames, for each call from outside the loop that needs the network. It was not timed.
 
 Test: `CarelessCallersTest`, with an injected error. Where a real one strikes depends on the compiler, so only the finder's program covers `StackRoom`.
+
+The descent first broke two tests of `ClientRacesTest`, whose model checker takes so deep a recursion for a livelock. It is now made only for a loop that has a thread, since no other has a queue of Netty's. The tests are unchanged.

@@ -52,7 +52,7 @@ final class OpenOperations {
 
   /** Any thread may call this. */
   void submit(Operation<?> operation) {
-    if (!loop.inLoop()) {
+    if (!loop.inLoop() && loop.runsByItself()) { // Only a real loop has a hand-over to tear.
       StackRoom.require();
     }
     operation.future.completedBy(loop);
