@@ -568,6 +568,25 @@ class ReadsTest {
   }
 
   @Test
+  void butNotOverAUsersKeyThatBeginsLikeOne() {
+    List<Key> keys =
+        Stream.of("eu-1}grants", "no tag", "0f8fad5b-d9cb-469f-a165-70867728950e}owner")
+            .map(rest -> Key.of("{rangefence-gateway:" + rest))
+            .toList();
+    keys.forEach(key -> cluster.set(key, "mine"));
+    List<Page.Item> items = new ArrayList<>();
+    for (Page page = world.await(client.scan(null)); ; ) {
+      items.addAll(page.items());
+      if (page.resumeAfter() == null) {
+        break;
+      }
+      page = world.await(client.scan(page.resumeAfter()));
+    }
+
+    assertThat(items).map(Page.Item::key).containsAll(keys);
+  }
+
+  @Test
   void readsThatOutrunTheirServerAreRefusedAndNotLeftToTimeOut() {
     world.wires().delay("*", "app", ofMillis(60));
     List<Key> keys = IntStream.range(0, 64).mapToObj(i -> Key.of("k" + i)).toList();

@@ -5,11 +5,18 @@ import dev.rangefence.core.Prefix;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** The keys under which gateways mark open transactions. They are no part of the users' data. */
 public final class GatewayKeys {
   private static final String START = "{rangefence-gateway:";
   private static final ByteBuffer START_BYTES = StandardCharsets.UTF_8.encode(START);
+
+  /** Exactly what {@link #prefix} makes: its UUID is one of a name, not a random one. */
+  private static final Pattern TAG =
+      Pattern.compile(
+          Pattern.quote(START)
+              + "[0-9a-f]{8}-[0-9a-f]{4}-3[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}\\}");
 
   private GatewayKeys() {}
 
@@ -18,8 +25,9 @@ public final class GatewayKeys {
     return Prefix.of(START + UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)) + "}");
   }
 
+  /** A user's key that only begins like one of them is not included. */
   public static boolean include(Key key) {
     int length = START_BYTES.remaining();
-    return key.length() > length && key.bytes().asBuffer().slice(0, length).equals(START_BYTES);
+    return key.length() > length && key.bytes().asBuffer().slice(0, length).equals(START_BYTES) && TAG.matcher(key.toUtf8()).lookingAt();
   }
 }
