@@ -56,3 +56,8 @@ A resumed restore still checks first, since `--resume` may have been aimed at a 
 A server that has left in good order counts as stopped, though its process takes a moment to end.
 
 **Cost.** A restore takes half a second longer, and `--abandon` needs a cache server and the right `write`. A restarted server answers from storage only once a leader has welcomed it. Each frame of a read and each miss tests the flag again.
+
+## An export without a lost group
+
+Found by a model that read the code. With a group lost, `export --without-missing` reads a view of storage, and so passed by the cache servers that refuse during a restore.
+It wrote the restored part, and said that only the lost group's keys were missing. It now asks the controllers, as `backup` does, before its wait and again once its view is open. Test: `WithoutMissingIT`.
