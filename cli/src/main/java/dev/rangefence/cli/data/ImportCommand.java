@@ -9,6 +9,7 @@ import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.WriteException;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
@@ -147,6 +148,23 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private long write(Input input, long total, Predicate<Entry> counts) throws IOException {
+    try (Receipts receipts = new Receipts()) {
+      long entries = write(input, total, counts, receipts);
+      try {
+        receipts.requireKept(client());
+      } catch (WriteException | IOException e) {
+        throw new CommandFailure(
+            Exit.UNKNOWN,
+            "every write has ended, but it is unknown whether storage still has them all: "
+                + e.getMessage(),
+            e);
+      }
+      return entries;
+    }
+  }
+
+  private long write(Input input, long total, Predicate<Entry> counts, Receipts receipts)
+      throws IOException {
     String flagToGoOn = overwrite ? "--overwrite" : "--if-absent";
     Progress progress = new Progress("imported", total);
     try (BulkWriter writer = BulkWriter.of(client())) {
@@ -154,7 +172,7 @@ public final class ImportCommand extends TargetedCommand {
           input,
           entry -> {
             if (counts.test(entry)) {
-              put(writer, entry, end -> note(entry, end, progress));
+              put(writer, entry, end -> note(entry, end, progress, receipts));
             }
           },
           "The lines before that are in");
@@ -191,9 +209,12 @@ public final class ImportCommand extends TargetedCommand {
     }
   }
 
-  private void note(Entry entry, WriteOutcome outcome, Progress progress) {
+  private void note(Entry entry, WriteOutcome outcome, Progress progress, Receipts receipts) {
     switch (outcome) {
-      case WriteOutcome.Committed _ -> progress.add(entry.value().length());
+      case WriteOutcome.Committed done -> {
+        progress.add(entry.value().length());
+        receipts.note(entry, done.version());
+      }
       case WriteOutcome.Conflict met when met.current().isAbsent() -> {
         firstLeftDeleted = leftDeleted == 0 ? entry.line() : firstLeftDeleted;
         leftDeleted++;

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.acceptance.Cli;
+import dev.rangefence.client.Batch;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
+import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import java.io.IOException;
 import java.io.Writer;
@@ -20,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.MethodOrderer;
@@ -27,6 +32,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
@@ -117,15 +124,63 @@ class OvertakenImportIT {
     cli.run("get", "jo").exits(1);
   }
 
+  /** A write that is acknowledged and not sent stands in for one whose loss was accepted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itDoesNotEndWellIfAWriteHasBeenLost(boolean hadAValue, @TempDir Path folder)
+      throws Exception {
+    Key key = Key.of("lost-" + hadAValue);
+    Path file =
+        Files.writeString(folder.resolve("grants"), GRANT.formatted("kim") + GRANT.formatted(key));
+    try (RangefenceClient client = CLUSTER.newClient()) {
+      Version last = client.put(hadAValue ? key : Key.of("kim"), Bytes.utf8("older"));
+      var acknowledged = new WriteOutcome.Committed(new Version(last.value() + 1));
+      RangefenceClient losing =
+          proxy((_, method, arguments) ->
+              method.getName().equals("write") && key.equals(arguments[0])
+                  ? CompletableFuture.completedFuture(acknowledged)
+                  : method.invoke(client, arguments));
+
+      assertThatThrownBy(() -> run(losing, "--overwrite", file.toString()))
+          .hasMessageContainingAll("no longer has 1 of the lines", "line 2");
+    }
+  }
+
+  @Test
+  void butItDoesIfItsKeysAreChangedOrDeletedBehindIt(@TempDir Path folder) throws Exception {
+    Path file =
+        Files.writeString(
+            folder.resolve("grants"), GRANT.formatted("lee") + GRANT.formatted("max"));
+    AtomicBoolean revoked = new AtomicBoolean();
+    try (RangefenceClient client = CLUSTER.newClient()) {
+      InvocationHandler calls =
+          (_, method, arguments) -> {
+            if (arguments != null && arguments[0] instanceof Batch && !revoked.getAndSet(true)) {
+              client.put(Key.of("lee"), Bytes.utf8("revoked"));
+              client.delete(Key.of("max"));
+            }
+            return method.invoke(client, arguments);
+          };
+
+      run(proxy(calls), file.toString());
+
+      assertThat(client.get(Key.of("lee")).value().toUtf8()).isEqualTo("revoked");
+    }
+  }
+
   private static void importOvertaken(Path file, Runnable revocation) throws Exception {
     try (RangefenceClient client =
         CLUSTER.clientBuilder().writeTimeout(Duration.ofMinutes(1)).build()) {
-      ImportCommand command = new ImportCommand(beforeFirstWrite(client, revocation));
-      new CommandLine(command)
-          .registerConverter(Duration.class, _ -> Duration.ZERO)
-          .parseArgs(file.toString());
-      command.call();
+      run(beforeFirstWrite(client, revocation), file.toString());
     }
+  }
+
+  private static void run(RangefenceClient client, String... arguments) throws Exception {
+    ImportCommand command = new ImportCommand(client);
+    new CommandLine(command)
+        .registerConverter(Duration.class, _ -> Duration.ZERO)
+        .parseArgs(arguments);
+    command.call();
   }
 
   private static RangefenceClient beforeFirstWrite(RangefenceClient client, Runnable step) {
@@ -137,6 +192,10 @@ class OvertakenImportIT {
           }
           return method.invoke(client, arguments);
         };
+    return proxy(calls);
+  }
+
+  private static RangefenceClient proxy(InvocationHandler calls) {
     return (RangefenceClient)
         Proxy.newProxyInstance(
             Thread.currentThread().getContextClassLoader(),
