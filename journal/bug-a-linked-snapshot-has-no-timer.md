@@ -7,3 +7,8 @@ A first run that does not stand at once is now awaited inside the client's own `
 A timer on the client's loop would have been a second mechanism, and would not fire on a loop that is held up or closed. A run on hits that waits for nothing still never reaches the client.
 
 Test: `LocalSnapshotTest`.
+
+## A function that throws an `Error`
+
+Found by a model that read the code. A spoiled run ends by an exception from its step. If the function wrapped that in an `Error`, the blocking `snapshot` passed it on, and did not run the function again.
+In linked mode that was every snapshot with a miss or a listing. Whatever a spoiled run throws is now dropped, in the plain client too, as `snapshotAsync` always did. Test: `LinkedModeIT`, for linked mode alone.

@@ -61,7 +61,7 @@ final class LinkedModeIT {
                 .withCount(Role.CACHE, 1)
                 .withCount(Role.GATEWAY, 0));
     cluster.admin().setSharder(false).join();
-    ports = PortClaim.any(12);
+    ports = PortClaim.any(15);
   }
 
   @AfterAll
@@ -186,6 +186,23 @@ final class LinkedModeIT {
       }
 
       assertThat(open.join()).succeedsWithin(PATIENCE);
+    }
+  }
+
+  @Test
+  void aSnapshotRunsAgainThoughItsFunctionTurnsAFailedStepIntoAnError() {
+    try (LinkedCache app =
+        LinkedCache.builder("asserting", "127.0.0.1:" + ports.port(12)).join(seed())) {
+      List<Key> keys =
+          app.snapshot(view -> {
+            try {
+              return view.list(Prefix.of("{nothing}")).keys();
+            } catch (ReadException unexpected) {
+              throw new AssertionError(unexpected);
+            }
+          });
+
+      assertThat(keys).isEmpty();
     }
   }
 

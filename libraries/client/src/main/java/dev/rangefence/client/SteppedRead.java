@@ -71,7 +71,7 @@ final class SteppedRead<T extends @Nullable Object> {
           if (run.end()) {
             return result;
           }
-        } catch (Exception thrown) {
+        } catch (Throwable thrown) {
           if (run.end()) {
             throw thrown;
           }

@@ -189,7 +189,7 @@ public final class LinkedCache implements RangefenceClient {
       if (local.end()) {
         return result;
       }
-    } catch (Exception thrown) {
+    } catch (Throwable thrown) {
       if (local.end()) {
         throw thrown;
       }
