@@ -13,3 +13,8 @@ Jackson finds a record's components, but of a class only the getters, so it wrot
 Costs: eight more bytes for each `Version` object. A record pattern on it needs a second component. The codec has its own entry for the type, so nothing changes on the wire or on disk.
 
 Test: `ValuesTest`.
+
+## A default mapper could not read it back
+
+Found by a model that tested the client. Jackson 2 took `isAbsent()` for a property, wrote it, and then refused it as unknown. Our test had switched that refusal off, and now uses a default mapper.
+The method has the JDK's own `@Transient`, which Jackson heeds: it no longer writes `absent`, and passes over it in what earlier releases wrote. A runtime without the module `java.desktop` ignores the annotation, and behaves as before.

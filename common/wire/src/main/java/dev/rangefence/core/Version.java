@@ -1,6 +1,7 @@
 package dev.rangefence.core;
 
 import dev.rangefence.core.internal.Invariant;
+import java.beans.Transient;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,8 @@ public record Version(long value, long absence) implements Comparable<Version> {
     return (int) (value & MAX_SEQUENCE);
   }
 
+  /** Marked so that JSON libraries take it for no property, which they could not read back. */
+  @Transient
   public boolean isAbsent() {
     return value == 0;
   }
