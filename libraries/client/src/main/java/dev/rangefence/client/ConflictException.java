@@ -7,28 +7,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The write's condition did not hold, and nothing changed. */
 public final class ConflictException extends WriteException {
-  private final transient @Nullable Key key;
-  private final Version current;
+  // In forms that can be serialized, as an exception must be.
+  private final byte @Nullable [] key;
+  private final long current;
 
   ConflictException(Version current) {
     super(current.isAbsent() ? "the key has no value" : "the key has version " + current);
     this.key = null;
-    this.current = current;
+    this.current = current.encode();
   }
 
   ConflictException(Key key, Version current) {
     super("the check of " + key + " did not hold");
-    this.key = key;
-    this.current = current;
+    this.key = key.bytes().toByteArray();
+    this.current = current.encode();
   }
 
   /** For a batch, the key or prefix of a check that did not hold. Empty for any other write. */
   public Optional<Key> key() {
-    return Optional.ofNullable(key);
+    return key == null ? Optional.empty() : Optional.of(Key.copyOf(key));
   }
 
   /** The key's version when the condition was checked. */
   public Version current() {
-    return current;
+    return Version.decode(current);
   }
 }
