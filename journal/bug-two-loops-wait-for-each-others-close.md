@@ -19,11 +19,12 @@ They still stood still for the write timeout if each was closed on the other's l
 The objection to that, above, was that a caller could not know whether `close()` had waited. But what it must wait for needs no loop: a loop that stands in a `close()` sends nothing more, so its writes' last deadline is known.
 The thread that would close the cycle waits for that deadline, which is about 1.5 s after the last write, and returns. Only the futures end later.
 
-Left: linked caches that are closed on each other's loops while calls are open wait out those calls' timeout.
-
 Test: `RealLoopTest`, with rings of two and three loops. No test has a write out in such a ring.
 
 ## A linked cache that is closed on its own loop
 
 Found by a model that tested the clients. `close()` in a callback held the loop while it handed the ranges over, and then ended that loop, so 161 of 200 open writes ended as unknown.
 On that loop it now leaves all of its work to a new thread, which is no daemon, so that the hand-over ends even if `main` does. Test: `LinkedModeIT`.
+
+Two that were closed on each other's loops waited out their open calls' timeout, as a model saw by reading. A linked `close()` now joins the same record of who waits for whom (`Waits`),
+and the one that would close a cycle goes to a new thread too. Test: `LinkedModeIT`.

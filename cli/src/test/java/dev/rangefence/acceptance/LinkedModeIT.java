@@ -36,6 +36,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -187,6 +189,40 @@ final class LinkedModeIT {
 
       assertThat(open.join()).succeedsWithin(PATIENCE);
     }
+  }
+
+  @Test
+  void twoThatAreClosedOnEachOthersLoopsDoNotWaitOutTheirCalls() {
+    Key key = Key.of("closed-in-a-ring");
+    try (Loops loops = new Loops("ring", 2);
+        LinkedCache first = joinOn(loops.list().get(0), 13);
+        LinkedCache second = joinOn(loops.list().get(1), 14)) {
+      give(key, "cache-1");
+      Phaser together = new Phaser(2);
+      BiFunction<LinkedCache, LinkedCache, Runnable> writeAndClose =
+          (own, other) ->
+              () -> {
+                var _ = own.putAsync(key, Bytes.EMPTY);
+                together.arriveAndAwaitAdvance();
+                other.close();
+              };
+
+      CompletableFuture<Void> both =
+          CompletableFuture.allOf(
+              CompletableFuture.runAsync(writeAndClose.apply(first, second), loops.list().get(0)),
+              CompletableFuture.runAsync(writeAndClose.apply(second, first), loops.list().get(1)));
+
+      assertThat(both).succeedsWithin(PATIENCE.multipliedBy(2));
+    }
+  }
+
+  private static LinkedCache joinOn(Loop loop, int port) {
+    LinkedCache app =
+        LinkedCache.builder("ring-" + port, "127.0.0.1:" + ports.port(port))
+            .client(client -> client.loop(loop).writeTimeout(PATIENCE.multipliedBy(3)))
+            .join(seed());
+    give(Key.of("closed-in-a-ring"), "ring-" + port);
+    return app;
   }
 
   @Test

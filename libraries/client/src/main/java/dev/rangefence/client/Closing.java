@@ -1,10 +1,9 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.internal.Waits;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,9 +16,6 @@ import java.util.function.BooleanSupplier;
 final class Closing {
   private static final long LOOK_NANOS = 2_000_000;
   private static final long GRACE_NANOS = 5 * Ticker.TICK_NANOS;
-
-  /** What each thread of this process that is blocked in a close waits for. It has no cycle. */
-  private static final Map<Thread, Closing> AWAITED = new HashMap<>();
 
   private final Loop loop;
   private final List<Loop> family;
@@ -82,13 +78,11 @@ final class Closing {
   void then(Runnable next) {
     if (family.stream().anyMatch(Loop::inLoop) || !loop.runsByItself()) {
       ended.thenRun(next);
-    } else if (enlist()) {
+    } else if (Waits.enlist(loop)) {
       try {
         Blocking.awaitEnd(ended, longestWaitNanos() + GRACE_NANOS);
       } finally {
-        synchronized (AWAITED) {
-          AWAITED.remove(Thread.currentThread());
-        }
+        Waits.leave();
       }
       next.run();
     } else {
@@ -96,22 +90,5 @@ final class Closing {
       Blocking.awaitEnd(ended, liveUntilNanos - loop.clock().nanos());
       ended.thenRun(next);
     }
-  }
-
-  /** Notes that this thread waits for the end, unless that end waits for this thread. */
-  private boolean enlist() {
-    synchronized (AWAITED) {
-      if (waitsFor(Thread.currentThread())) {
-        return false;
-      }
-      AWAITED.put(Thread.currentThread(), this);
-      return true;
-    }
-  }
-
-  private boolean waitsFor(Thread thread) {
-    return loop.runsOn(thread)
-        || AWAITED.entrySet().stream()
-            .anyMatch(wait -> loop.runsOn(wait.getKey()) && wait.getValue().waitsFor(thread));
   }
 }

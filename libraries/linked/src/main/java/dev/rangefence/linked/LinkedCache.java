@@ -24,6 +24,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.Waits;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.protocol.CacheStats;
@@ -257,16 +258,21 @@ public final class LinkedCache implements RangefenceClient {
   /**
    * Hands this process's ranges to its peers, for 20 seconds at most, and stops. The calls that are
    * in progress by then may end first, within the client's timeouts. On the client's loop, which
-   * those calls need, this returns at once and the rest follows.
+   * those calls need, this returns at once and the rest follows. So it does on a loop for which
+   * the client's is waiting in another {@code close}.
    */
   @Override
   public void close() {
-    if (clientLoop.inLoop()) {
+    if (clientLoop.inLoop() || !Waits.enlist(clientLoop)) {
       Thread.ofPlatform().daemon(false).name("rangefence-close").start(this::close);
-    } else {
+      return;
+    }
+    try {
       synchronized (closing) {
         handOverAndStop();
       }
+    } finally {
+      Waits.leave();
     }
   }
 
