@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
@@ -16,6 +18,11 @@ import java.util.function.BiFunction;
 final class Blocking {
   /** The loop's verdict is worth this wait: it has the cause, and knows whether a write left. */
   private static final long GRACE_NANOS = 5 * Ticker.TICK_NANOS;
+
+  /** Each task gets a thread at once, or its sender an error. An idle thread ends in a second. */
+  static final Executor SPARE_THREADS =
+      new ThreadPoolExecutor(
+          0, Integer.MAX_VALUE, 1, TimeUnit.SECONDS, new SynchronousQueue<>(), Blocking::spareThread);
 
   private Blocking() {}
 
@@ -81,14 +88,18 @@ final class Blocking {
     }
   }
 
-  /** Runs each task after so much real time, on one of the JDK's threads. */
-  static Executor after(Duration pause) {
-    return CompletableFuture.delayedExecutor(pause.toNanos(), TimeUnit.NANOSECONDS);
+  static void pause(long millis) {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException expected) {
+      // The pause is only shorter. The thread is one of SPARE_THREADS, which nobody may stop.
+    }
   }
 
-  /** Waits for at most so much real time, whatever interrupts come. */
-  static void awaitEnd(CompletableFuture<Boolean> ended, long nanos) {
-    ended.copy().completeOnTimeout(false, nanos, TimeUnit.NANOSECONDS).join();
+  private static Thread spareThread(Runnable work) {
+    Thread thread = new Thread(null, work, "rangefence-watchdog", 0, false);
+    thread.setDaemon(true);
+    return thread;
   }
 
   /** The real time for which a caller's thread has been waiting. */

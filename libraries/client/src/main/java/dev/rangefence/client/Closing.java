@@ -80,14 +80,14 @@ final class Closing {
       ended.thenRun(next);
     } else if (Waits.enlist(loop)) {
       try {
-        Blocking.awaitEnd(ended, longestWaitNanos() + GRACE_NANOS);
+        Waits.await(ended, longestWaitNanos() + GRACE_NANOS, loop.clock());
       } finally {
         Waits.leave();
       }
       next.run();
     } else {
       // The loop stands in a close, and will send nothing once it goes on.
-      Blocking.awaitEnd(ended, liveUntilNanos - loop.clock().nanos());
+      Waits.await(ended, liveUntilNanos - loop.clock().nanos(), loop.clock());
       ended.thenRun(next);
     }
   }

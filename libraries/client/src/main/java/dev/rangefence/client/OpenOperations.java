@@ -47,7 +47,7 @@ final class OpenOperations {
     this.loop = loop;
     this.nextSweepNanos = loop.clock().nanos();
     this.ticker = ticker;
-    this.watchdog = new Watchdog(loop, this::anyOpen, this::endOverdueFromOutside);
+    this.watchdog = new Watchdog(loop, this::anyOpen, this::hasNoMoreToEnd, this::endOverdueFromOutside);
   }
 
   /** Any thread may call this. */
@@ -223,6 +223,19 @@ final class OpenOperations {
     }
     matching(open -> open.fromOutside && nowNanos - open.deadlineNanos >= 0)
         .forEach(open -> open.endFromOutside(Failure.HELD_UP));
+  }
+
+  /** Only the loop lets go of an operation, so one that has died would be watched for ever. */
+  private boolean hasNoMoreToEnd() {
+    if (!closed) {
+      return false;
+    }
+    for (Operation<?> open = newest; open != null; open = open.older) {
+      if (open.fromOutside && !open.future.isDone()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Ends all but the writes that are out, and says whether none of those is left. */

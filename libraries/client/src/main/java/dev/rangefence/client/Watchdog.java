@@ -1,29 +1,32 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.time.Loop;
-import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /**
- * Notices, on one of the JDK's threads, that a loop with open operations has stopped ticking. It
- * counts looks and not time, so that after a pause of the whole process the loop goes first.
+ * Notices that a loop with open operations has stopped ticking. It counts looks and not time, so
+ * that after a pause of the whole process the loop goes first. While awake it has a thread to
+ * itself, and needs no memory: the JDK's timer is shared with the application, and can die.
  */
 final class Watchdog {
   private static final int LOOKS_OF_GRACE = 2;
+  private static final int LOOK_MILLIS = 50;
 
-  private final Executor later = Blocking.after(Duration.ofMillis(50));
+  private final Runnable watch = this::watch;
   private final boolean inRealTime;
   private final BooleanSupplier anyOpen;
+  private final BooleanSupplier hasNoMoreToEnd;
   private final Runnable onHeldUp;
   private final AtomicBoolean awake = new AtomicBoolean();
   private final AtomicInteger looksSinceTick = new AtomicInteger();
 
-  Watchdog(Loop loop, BooleanSupplier anyOpen, Runnable onHeldUp) {
+  /** It asks {@code hasNoMoreToEnd} only while the loop stands still, perhaps for good. */
+  Watchdog(Loop loop, BooleanSupplier anyOpen, BooleanSupplier hasNoMoreToEnd, Runnable onHeldUp) {
     this.inRealTime = loop.runsByItself();
     this.anyOpen = anyOpen;
+    this.hasNoMoreToEnd = hasNoMoreToEnd;
     this.onHeldUp = onHeldUp;
   }
 
@@ -31,7 +34,7 @@ final class Watchdog {
   void wake() {
     if (inRealTime && !awake.get() && awake.compareAndSet(false, true)) {
       try {
-        later.execute(this::look);
+        Blocking.SPARE_THREADS.execute(watch);
       } catch (OutOfMemoryError | StackOverflowError full) {
         awake.set(false);
         throw full;
@@ -43,15 +46,27 @@ final class Watchdog {
     looksSinceTick.set(0);
   }
 
-  private void look() {
-    awake.set(false);
-    if (!anyOpen.getAsBoolean()) {
-      noteTick();
-      return;
+  private void watch() {
+    while (true) {
+      Blocking.pause(LOOK_MILLIS);
+      boolean heldUp = looksSinceTick.incrementAndGet() > LOOKS_OF_GRACE;
+      if (!isNeeded(heldUp)) {
+        noteTick();
+        awake.set(false);
+        if (!isNeeded(heldUp) || !awake.compareAndSet(false, true)) {
+          return;
+        }
+      } else if (heldUp) {
+        try {
+          Blocking.SPARE_THREADS.execute(onHeldUp); // Ending an operation runs its caller's code.
+        } catch (OutOfMemoryError expected) {
+          // The next look tries again.
+        }
+      }
     }
-    wake(); // First, since ending an operation runs its caller's code.
-    if (looksSinceTick.incrementAndGet() > LOOKS_OF_GRACE) {
-      onHeldUp.run();
-    }
+  }
+
+  private boolean isNeeded(boolean heldUp) {
+    return anyOpen.getAsBoolean() && !(heldUp && hasNoMoreToEnd.getAsBoolean());
   }
 }

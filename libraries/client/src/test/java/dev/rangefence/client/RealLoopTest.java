@@ -8,6 +8,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.net.Loops;
+import dev.rangefence.testkit.HeldTimer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -88,6 +89,50 @@ class RealLoopTest {
 
     assertThat(reasonOf(read)).succeedsWithin(ofMillis(550));
     assertThat(write).succeedsWithin(ofMillis(550)).isInstanceOf(WriteOutcome.Refused.class);
+  }
+
+  @Test
+  void theWatchdogNeedsNoTimerOfTheJdk() {
+    holdTheLoop();
+    try (HeldTimer dead = new HeldTimer()) {
+      assertThat(reasonOf(client.getAsync(X)))
+          .succeedsWithin(Duration.ofSeconds(20))
+          .isEqualTo(Reason.TIMEOUT);
+    }
+  }
+
+  @Test
+  void norDoesTheLimitOfClose() {
+    holdTheLoop();
+    try (HeldTimer dead = new HeldTimer()) {
+      assertThat(CompletableFuture.runAsync(client::close, task -> new Thread(task).start()))
+          .succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  @Test
+  void aClosedClientWhoseLoopNeverGoesOnIsWatchedNoLonger() throws InterruptedException {
+    CompletableFuture<?> read = client.getAllAsync(List.of(X), Duration.ofHours(1));
+    CompletableFuture<Boolean> held = new CompletableFuture<>();
+    loops
+        .next()
+        .execute(() -> {
+          held.complete(true);
+          released.join();
+        });
+    held.join();
+    read.cancel(false);
+    List<Thread> watching =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().equals("rangefence-watchdog"))
+            .toList();
+
+    client.close();
+
+    for (Thread thread : watching) {
+      thread.join(20_000);
+    }
+    assertThat(watching).isNotEmpty().noneMatch(Thread::isAlive);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.rangefence.linked;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.cache.Cache;
@@ -279,9 +280,10 @@ public final class LinkedCache implements RangefenceClient {
   private void handOverAndStop() {
     if (!serverStopped.get()) {
       host.markDraining();
-      node.drain().handle((_, _) -> true).completeOnTimeout(false, DRAIN_SECONDS, SECONDS).join();
+      Waits.await(node.drain(), SECONDS.toNanos(DRAIN_SECONDS), clientLoop.clock());
     }
-    calls.ended(Collections.max(List.of(readTimeout(), writeTimeout()))).join();
+    Duration limit = Collections.max(List.of(readTimeout(), writeTimeout()));
+    Waits.await(calls.ended(), NANOSECONDS.convert(limit), clientLoop.clock());
     remote.close();
     ownReads.close();
     afterClose.run();

@@ -1,8 +1,6 @@
 package dev.rangefence.linked;
 
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Counts the calls that have to wait, so that closing can let them end. From any thread. */
@@ -37,12 +35,11 @@ final class OpenCalls {
     return call;
   }
 
-  /** Completes once the calls that are open now have ended, or after {@code limit}. */
-  synchronized CompletableFuture<Boolean> ended(Duration limit) {
+  /** Completes once the calls that are open now have ended. */
+  synchronized CompletableFuture<Boolean> ended() {
     Cohort earlier = current;
     current = new Cohort();
     earlier.leave();
-    return earlier.ended.completeOnTimeout(
-        false, TimeUnit.NANOSECONDS.convert(limit), TimeUnit.NANOSECONDS);
+    return earlier.ended;
   }
 }

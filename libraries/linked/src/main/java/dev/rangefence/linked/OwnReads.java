@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,6 +35,16 @@ final class OwnReads {
   static final Duration PATIENCE = Duration.ofMillis(20);
 
   private static final int MAX_OPEN = 1 << 14;
+
+  /** Unlike the JDK's own timer, it gets a new thread if a full heap has ended the last. */
+  private static final ScheduledThreadPoolExecutor TIMER =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().daemon().name("rangefence-timer").factory());
+
+  static {
+    TIMER.setKeepAliveTime(1, TimeUnit.SECONDS);
+    TIMER.allowCoreThreadTimeOut(true);
+  }
 
   /**
    * Each answer was storage's latest from {@code sinceNanos} until some moment after it was asked
@@ -77,9 +89,12 @@ final class OwnReads {
   CompletableFuture<@Nullable Answers> readInTime(
       Shards shards, Ownership ownership, List<Key> keys) {
     CompletableFuture<@Nullable Answers> answers = read(shards, ownership, keys);
-    return loop.inLoop() || !loop.runsByItself()
-        ? answers
-        : answers.completeOnTimeout(null, 5 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+    if (!loop.inLoop() && loop.runsByItself()) {
+      Future<?> limit =
+          TIMER.schedule(() -> answers.complete(null), 5 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+      Future<?> _ = answers.whenComplete((_, _) -> limit.cancel(false));
+    }
+    return answers;
   }
 
   /** As {@link #read}. It times its own wait, since a callback may hold up the client's loop. */

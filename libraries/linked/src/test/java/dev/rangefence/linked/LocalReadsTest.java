@@ -142,7 +142,7 @@ final class LocalReadsTest extends OwningServer {
   void closingWaitsForAReadInProgressButNotForALaterOne() {
     disown(SECRET);
     CompletableFuture<?> earlier = read(SECRET);
-    CompletableFuture<Boolean> ended = calls.ended(Duration.ofDays(1));
+    CompletableFuture<Boolean> ended = calls.ended();
     CompletableFuture<?> later = read(SECRET);
     assertThat(ended).isNotDone();
 

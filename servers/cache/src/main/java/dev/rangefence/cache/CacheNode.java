@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.stats.FailedWrites;
 import dev.rangefence.cache.warmup.Rehearsal;
+import dev.rangefence.core.internal.Waits;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.Host;
@@ -139,7 +140,10 @@ public final class CacheNode implements RunningNode {
 
   @Override
   public void close() {
-    member.close().completeOnTimeout(null, CLOSE_SECONDS, SECONDS).join();
+    CompletableFuture<Void> closed = member.close();
+    if (Waits.await(closed, SECONDS.toNanos(CLOSE_SECONDS), leaseLoop.clock())) {
+      closed.join();
+    }
     stores.close();
   }
 }

@@ -1,8 +1,14 @@
 package dev.rangefence.core.internal;
 
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** How a thread waits in a {@code close} for an end that some loop has to bring about. */
 public final class Waits {
@@ -25,6 +31,31 @@ public final class Waits {
 
   public static synchronized void leave() {
     AWAITED.remove(Thread.currentThread());
+  }
+
+  /**
+   * Waits for at most so much time, whatever interrupts come, and says whether the future has ended
+   * in any way. It needs no timer: the JDK has one thread for all, which a full heap can end.
+   */
+  public static boolean await(Future<?> future, long nanos, Clock clock) {
+    long startNanos = clock.nanos();
+    boolean interrupted = false;
+    try {
+      while (true) {
+        try {
+          future.get(nanos - (clock.nanos() - startNanos), TimeUnit.NANOSECONDS);
+          return true;
+        } catch (InterruptedException e) {
+          interrupted = true;
+        } catch (ExecutionException | CancellationException | TimeoutException e) {
+          return future.isDone();
+        }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   private static boolean waitsFor(Loop loop, Thread thread) {
