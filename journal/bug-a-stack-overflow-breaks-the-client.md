@@ -6,7 +6,8 @@ The flag that says "a drain is queued" stayed set with no drain queued, so every
 They are now undone for both errors. That cannot reach Netty, whose queue and wake-up can be left half done in the same way. So a call from outside the loop first descends 96 frames (`StackRoom`), and overflows there, before anything has changed.
 The JVM has no way to ask how much stack is left, and its reserved stack is for the JDK's classes only.
 
-Not covered: a class that is first loaded at that depth, a recursion on the loop itself, and Netty's part of linked mode's own hand-overs.
+Not covered: a class that is first loaded at that depth, and a recursion on the loop itself.
+A linked read that goes to the process's own server descends too, since a model saw by reading that it could tear that server's loop.
 
 Cost: those frames, for each call from outside the loop that needs the network. It was not timed.
 

@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.internal.StackRoom;
 import dev.rangefence.core.time.Loop;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,6 +9,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.LoopFuture;
+import dev.rangefence.core.internal.StackRoom;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Stored;
 import java.time.Duration;
@@ -70,6 +71,7 @@ final class OwnReads {
 
   /** The future never fails. It gives null if the client must read these keys instead. */
   CompletableFuture<@Nullable Answers> read(Shards shards, Ownership ownership, List<Key> keys) {
+    StackRoom.require();
     Read read = new Read(shards, keys.size());
     open.put(read.number, read);
     if (closed || open.size() > MAX_OPEN || shards.gate().isClosed()) {

@@ -1,16 +1,16 @@
-package dev.rangefence.client;
+package dev.rangefence.core.internal;
 
 /**
  * Makes a caller whose stack is nearly full overflow it before a hand-over to the loop, and not in
  * the middle, where the error would leave Netty's queue or its wake-up half done for good.
  */
-final class StackRoom {
+public final class StackRoom {
   /** Over 4 KiB, even when compiled. */
   private static final int FRAMES = 96;
 
   private StackRoom() {}
 
-  static void require() {
+  public static void require() {
     descend(FRAMES, 1, 2, 3, 4);
   }
 
