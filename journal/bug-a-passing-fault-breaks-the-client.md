@@ -43,6 +43,9 @@ Cost: the first `build()` of a JVM took 0.9 to 1.1 s of its thread's CPU, where 
 Tests: `OwnProcessTest` and `CarelessCallersTest`. Not covered: a lambda or a class of the JDK or Netty that is first linked while the heap is full.
 `OwnProcessTest` lists the initializers that a first write still runs, and is expected to fail. It shows where a full heap would do harm, not the harm itself.
 
+Each `+` on strings was such a first use too, as a model that tested the client saw in `Failure`. The client, linked mode and their wire module are now compiled with `-XDstringConcat=inline`.
+`OwnProcessTest` reads two class files, so that a compiler which drops that hidden option is noticed.
+
 ## Netty 4.1
 
 Not fixed. Its loop rethrows any `Error`, its class is final, and its channels accept no other. Its executor cannot run it again either, since the loop marks itself as shut down on its way out.

@@ -13,6 +13,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <string.concat>inline</string.concat>
   </properties>
 
   <dependencies>

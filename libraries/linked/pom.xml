@@ -11,6 +11,10 @@
   <artifactId>rangefence-linked</artifactId>
   <description>A cache server embedded in an application.</description>
 
+  <properties>
+    <string.concat>inline</string.concat>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>

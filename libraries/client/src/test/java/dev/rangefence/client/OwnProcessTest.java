@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -41,6 +43,17 @@ class OwnProcessTest {
                 .toList()
                 .toString())
         .contains("protocol/Transaction'", "protocol/AnswerBatch'", "client/PendingWrite$1'");
+  }
+
+  @Test
+  void noMessageIsLeftToBeLinkedAtItsFirstUse() throws IOException {
+    for (Class<?> type : List.of(Failure.class, Key.class)) {
+      try (InputStream in = type.getResourceAsStream(type.getSimpleName() + ".class")) {
+        assertThat(new String(in.readAllBytes(), UTF_8).contains("StringConcatFactory"))
+            .as(type.getName())
+            .isFalse();
+      }
+    }
   }
 
   @Test
