@@ -12,8 +12,10 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -83,8 +86,8 @@ class OvertakenImportIT {
   void byADeleteOfAKeyThatItHasYetToWrite(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("fay"));
 
-    var _ = catchThrowable(() -> importOvertaken(file, () -> cli.ok("delete", "fay")));
-
+    assertThatThrownBy(() -> importOvertaken(file, () -> cli.ok("delete", "fay")))
+        .hasMessageContaining("line 1 was deleted");
     cli.run("get", "fay").exits(1);
   }
 
@@ -115,8 +118,15 @@ class OvertakenImportIT {
     Runnable revocation =
         () -> {
           cli.ok("delete", "jo");
-          CLUSTER.admin().split(position).join();
-          CLUSTER.admin().merge(position).join();
+          try (RangefenceClient client = CLUSTER.newClient()) {
+            Supplier<Token> token =
+                () -> client.putAsync(Key.of("{jo}probe"), Bytes.EMPTY).join().token();
+            Token before = token.get();
+            CLUSTER.admin().split(position).join();
+            CLUSTER.admin().merge(position).join();
+            assertThat(Waiting.until(Duration.ofMinutes(1), () -> !token.get().equals(before)))
+                .isTrue();
+          }
         };
 
     var _ = catchThrowable(() -> importOvertaken(file, revocation));
