@@ -60,4 +60,4 @@ A server that has left in good order counts as stopped, though its process takes
 ## An export without a lost group
 
 Found by a model that read the code. With a group lost, `export --without-missing` reads a view of storage, and so passed by the cache servers that refuse during a restore.
-It wrote the restored part, and said that only the lost group's keys were missing. It now asks the controllers, as `backup` does, before its wait and again once its view is open. Test: `WithoutMissingIT`.
+It wrote the restored part, and said that only the lost group's keys were missing. It now asks the controllers, as `backup` does, before its wait and again after it. Test: `WithoutMissingIT`.

@@ -111,10 +111,10 @@ public final class ExportCommand extends TargetedCommand {
       export(new Scan(target.client(timeout))::next, true, sink);
       return;
     }
+    requireNoRestore(); // One may have begun during the wait.
     ClusterAccess access = target.access();
     ClusterView view = ClusterView.open(access.network(), access.loop(), overview, true).join();
     try {
-      requireNoRestore(); // One may have begun during the wait.
       export(new ViewScan(view)::next, view.missing().isEmpty(), sink);
       System.err.println("the export lacks " + Reconciliation.describe(view.missing()));
     } finally {
