@@ -68,7 +68,8 @@ final class Receipts implements Closeable {
   /** Fails unless storage has each write, or a later one of its key. */
   void requireKept(RangefenceClient client) throws IOException, WriteException {
     out.flush();
-    var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
+    var in =
+        new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
     Progress progress = new Progress("confirmed", count);
     Queue<Question> open = new ArrayDeque<>();
     long lost = 0;

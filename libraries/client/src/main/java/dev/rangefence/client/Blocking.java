@@ -22,7 +22,12 @@ final class Blocking {
   /** Each task gets a thread at once, or its sender an error. An idle thread ends in a second. */
   static final Executor SPARE_THREADS =
       new ThreadPoolExecutor(
-          0, Integer.MAX_VALUE, 1, TimeUnit.SECONDS, new SynchronousQueue<>(), Blocking::spareThread);
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Blocking::spareThread);
 
   private Blocking() {}
 

@@ -48,7 +48,8 @@ final class OpenOperations {
     this.loop = loop;
     this.nextSweepNanos = loop.clock().nanos();
     this.ticker = ticker;
-    this.watchdog = new Watchdog(loop, this::anyOpen, this::hasNoMoreToEnd, this::endOverdueFromOutside);
+    this.watchdog =
+        new Watchdog(loop, this::anyOpen, this::hasNoMoreToEnd, this::endOverdueFromOutside);
   }
 
   /** Any thread may call this. */

@@ -259,8 +259,8 @@ public final class LinkedCache implements RangefenceClient {
   /**
    * Hands this process's ranges to its peers, for 20 seconds at most, and stops. The calls that are
    * in progress by then may end first, within the client's timeouts. On the client's loop, which
-   * those calls need, this returns at once and the rest follows. So it does on a loop for which
-   * the client's is waiting in another {@code close}.
+   * those calls need, this returns at once and the rest follows. So it does on a loop for which the
+   * client's is waiting in another {@code close}.
    */
   @Override
   public void close() {

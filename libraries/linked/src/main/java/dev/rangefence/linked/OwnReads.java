@@ -93,7 +93,8 @@ final class OwnReads {
     CompletableFuture<@Nullable Answers> answers = read(shards, ownership, keys);
     if (!loop.inLoop() && loop.runsByItself()) {
       Future<?> limit =
-          TIMER.schedule(() -> answers.complete(null), 5 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+          TIMER.schedule(
+              () -> answers.complete(null), 5 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
       Future<?> _ = answers.whenComplete((_, _) -> limit.cancel(false));
     }
     return answers;

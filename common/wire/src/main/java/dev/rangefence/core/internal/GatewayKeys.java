@@ -28,6 +28,8 @@ public final class GatewayKeys {
   /** A user's key that only begins like one of them is not included. */
   public static boolean include(Key key) {
     int length = START_BYTES.remaining();
-    return key.length() > length && key.bytes().asBuffer().slice(0, length).equals(START_BYTES) && TAG.matcher(key.toUtf8()).lookingAt();
+    return key.length() > length
+        && key.bytes().asBuffer().slice(0, length).equals(START_BYTES)
+        && TAG.matcher(key.toUtf8()).lookingAt();
   }
 }
