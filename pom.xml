@@ -42,8 +42,6 @@
     <skipTests>false</skipTests>
     <skipITs>${skipTests}</skipITs>
     <errorprone.common>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:AddressSelection:OFF</errorprone.common>
-    <!-- What applications link says "inline": the JVM's own way is linked at its first use, which a full heap can break. -->
-    <string.concat>indyWithConstants</string.concat>
     <!-- Modules on the build's longest path raise this, unless their tests run against real timeouts. -->
     <test.jvms>1</test.jvms>
     <test.jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</test.jvm.flags>
@@ -298,7 +296,6 @@
             <compilerArgs>
               <arg>-J-XX:TieredStopAtLevel=1</arg>
               <arg>-J-XX:+UseSerialGC</arg>
-              <arg>-XDstringConcat=${string.concat}</arg>
             </compilerArgs>
           </configuration>
           <executions>

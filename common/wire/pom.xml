@@ -13,7 +13,6 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <string.concat>inline</string.concat>
   </properties>
 
   <dependencies>

@@ -11,10 +11,6 @@
   <artifactId>rangefence-linked</artifactId>
   <description>A cache server embedded in an application.</description>
 
-  <properties>
-    <string.concat>inline</string.concat>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>
