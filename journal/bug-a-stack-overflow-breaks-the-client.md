@@ -14,3 +14,8 @@ Cost: those frames, for each call from outside the loop that needs the network. 
 Test: `CarelessCallersTest`, with an injected error. Where a real one strikes depends on the compiler, so only the finder's program covers `StackRoom`.
 
 The descent first broke two tests of `ClientRacesTest`, whose model checker takes so deep a recursion for a livelock. It is now made only for a loop that has a thread, since no other has a queue of Netty's. The tests are unchanged.
+
+## An overflow in the wait
+
+Found by a model that tested the fix. Parking a virtual thread takes more stack than the hand-over, so a blocking `put` could throw with its write still open, and that write could undo the thread's next `delete`.
+A blocking write is now given up on that error and on a full heap, as on an interrupt. Test: `CarelessCallersTest`, with an injected error. The application's own wait for a future is not covered.

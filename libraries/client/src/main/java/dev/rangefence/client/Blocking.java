@@ -64,6 +64,9 @@ final class Blocking {
       return unknown.apply(Reason.INTERRUPTED, "the thread was interrupted");
     } catch (ExecutionException e) {
       throw new IllegalStateException("a write ended with no outcome", e);
+    } catch (StackOverflowError | OutOfMemoryError full) {
+      outcome.cancel(false); // Its caller goes on, and may write the key again (C10).
+      throw full;
     }
   }
 

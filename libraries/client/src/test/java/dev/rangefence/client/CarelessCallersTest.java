@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -64,6 +65,21 @@ class CarelessCallersTest {
 
     slips.forEach(slip -> assertThatThrownBy(slip).hasMessage("the value is null"));
     assertThat(world.await(client.getAsync(X)).version()).isEqualTo(version);
+  }
+
+  @Test
+  void aWriteIsGivenUpIfTheStackOverflowsInTheWaitForIt() {
+    CompletableFuture<WriteOutcome> write =
+        new CompletableFuture<>() {
+          @Override
+          public WriteOutcome get(long timeout, TimeUnit unit) {
+            throw new StackOverflowError();
+          }
+        };
+
+    assertThatThrownBy(() -> Blocking.outcome(write, ofMillis(50)))
+        .isInstanceOf(StackOverflowError.class);
+    assertThat(write).isCancelled();
   }
 
   @Test
