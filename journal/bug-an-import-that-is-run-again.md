@@ -61,3 +61,5 @@ So a plain import writes on the condition of that absence (`BulkWriter.putIfNew`
 
 **Cost.** Importing a key that was deleted on purpose in the last minutes needs `--if-absent` or `--overwrite`. Each write asks storage for a stamp, and each wrong guess takes one more round trip.
 On a busy machine 20,000 small keys took 5.3 s in a cluster that had just started, and the release before then took 1.2 s: one run each. Through 50 moves a second they took 5.9 s, and all were written.
+
+**The strict option is still unmeasured.** The plan was to count the lines that an import writes under a token newer than its start, on a quiet cluster and under `churn`: those are the ones that it would refuse. The machine had no time for it.

@@ -94,7 +94,8 @@ class RealLoopTest {
   @Test
   void theWatchdogNeedsNoTimerOfTheJdk() {
     holdTheLoop();
-    try (HeldTimer dead = new HeldTimer()) {
+    HeldTimer timer = new HeldTimer();
+    try (timer) {
       assertThat(reasonOf(client.getAsync(X)))
           .succeedsWithin(Duration.ofSeconds(20))
           .isEqualTo(Reason.TIMEOUT);
@@ -104,7 +105,8 @@ class RealLoopTest {
   @Test
   void norDoesTheLimitOfClose() {
     holdTheLoop();
-    try (HeldTimer dead = new HeldTimer()) {
+    HeldTimer timer = new HeldTimer();
+    try (timer) {
       assertThat(CompletableFuture.runAsync(client::close, task -> new Thread(task).start()))
           .succeedsWithin(Duration.ofSeconds(20));
     }

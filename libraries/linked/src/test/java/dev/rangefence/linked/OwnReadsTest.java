@@ -17,7 +17,7 @@ final class OwnReadsTest extends OwningServer {
   void aReadIsGivenUpThoughTheLoopAndTheJdksTimerStandStill() {
     CompletableFuture<Boolean> released = new CompletableFuture<>();
     try (Loops loops = new Loops("held", 1);
-        HeldTimer dead = new HeldTimer()) {
+        HeldTimer _ = new HeldTimer()) {
       loops.next().execute(released::join);
       try {
         assertThat(
