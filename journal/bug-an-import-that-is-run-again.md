@@ -62,4 +62,5 @@ So a plain import writes on the condition of that absence (`BulkWriter.putIfNew`
 **Cost.** Importing a key that was deleted on purpose in the last minutes needs `--if-absent` or `--overwrite`. Each write asks storage for a stamp, and each wrong guess takes one more round trip.
 On a busy machine 20,000 small keys took 5.3 s in a cluster that had just started, and the release before then took 1.2 s: one run each. Through 50 moves a second they took 5.9 s, and all were written.
 
-**The strict option is still unmeasured.** The plan was to count the lines that an import writes under a token newer than its start, on a quiet cluster and under `churn`: those are the ones that it would refuse. The machine had no time for it.
+**The strict option, measured.** It was not built. We counted the lines that a plain import wrote under a token newer than any at its start, since those are the ones that it would refuse.
+Of 5,000 lines in about 7 s, with two cache servers and 32 ranges, that was none on a quiet cluster, and 3,980 under `churn` at 500 moves a minute: one run each, on a busy machine. So plain imports would fail while ranges move, and the bug stays open.
