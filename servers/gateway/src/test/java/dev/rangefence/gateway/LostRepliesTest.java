@@ -25,6 +25,15 @@ class LostRepliesTest {
 
   private String askAndClose(String... commands) {
     Rig rig = connect();
+    String replies = rig.ask(commands);
+    rig.pass(RedisSession.PROMPT_CLOSE);
+    rig.channel.close();
+    return replies;
+  }
+
+  /** For a first write that is held, since an ended connection had sent more behind it. */
+  private String askWaitAndClose(String... commands) {
+    Rig rig = connect();
     String replies = askAndWait(rig, commands);
     rig.pass(RedisSession.PROMPT_CLOSE);
     rig.channel.close();
@@ -264,8 +273,8 @@ class LostRepliesTest {
             .toArray(String[]::new);
     askAndClose(commands);
     revoker.ask("SET {t}acl none");
-    connect().ask(commands);
 
+    assertThat(connect().ask(commands)).contains("-UNKNOWN");
     assertRevoked();
   }
 
@@ -374,7 +383,7 @@ class LostRepliesTest {
     stepwise.pass(RedisSession.PROMPT_CLOSE);
     stepwise.channel.close();
     revoker.ask("SET {t}acl none");
-    assertThat(askAndClose(GRANT)).as("that was not its last command").isEqualTo("+OK|");
+    assertThat(askWaitAndClose(GRANT)).as("that was not its last command").isEqualTo("+OK|");
 
     revoker.ask("SET {t}acl none");
     assertThat(askAndClose("SET first v", GRANT)).as("nor its first").isEqualTo("+OK|+OK|");
@@ -383,7 +392,7 @@ class LostRepliesTest {
     revoker.ask("SET k other");
     assertThat(askAndClose("SET k v", "GET y")).as("it had quit").startsWith("+OK|");
 
-    askAndClose("MULTI", GRANT, "EXEC");
+    askWaitAndClose("MULTI", GRANT, "EXEC");
     revoker.ask("SET {t}acl none");
     Rig spring = connect();
     spring.ask("MULTI");

@@ -426,8 +426,8 @@ class ReconnectTest {
     revoker.ask("SET {t}acl none");
     old.ask(rest);
     lose(old, Break.CLOSED);
-    connect("Lettuce").askInTwo("value", rest);
 
+    assertThat(connect("Lettuce").askInTwo("value", rest)).contains("-UNKNOWN");
     assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
   }
 
