@@ -17,3 +17,11 @@ The writes that such an `EXEC` stops got `REFUSED`, though their first attempt m
 Tests: `ReconnectTest.soIsItIfItsExecHasRunAndItIsSentAgainInPieces`, `whereverThatIsCut` and `andHoweverLongACommandTakesToArrive`.
 
 Still open: another gateway, if the cut falls exactly between two commands (`andAtAnotherGatewayIfItIsCutBetweenTwoCommands`). It sees one whole plain write, and only a mark that outlives every transaction could tell it more.
+
+A model that tested this fix saw that the hold also ends there after 0.4 s in the middle of a command (`orIsSlow`), when the gateway stops reading at 4 MiB or for lack of memory (`orIsTooLargeToBeReadAhead`), and when the connection is closed (`orIsClosedHalfWay`).
+Up to that point the gateway has seen just what a plain pipeline sends: a small write, and an upload behind it. A longer hold only moves the threshold, since the write must be answered within 2 s, and an error would fail every such pipeline with no fault. So no code was tried.
+
+## Why the hold is not in `model/marks.pml`
+
+That model argues that a mark stops the rest of a `MULTI` whose `EXEC` has not run, however long the new connection takes. The hold only delays a write, and the marks are still looked at afterwards, so it adds no step to that argument.
+It is for a rest whose mark has gone, where it rests on time and promises nothing that a model could check. The tests that cut a resend at every byte stand in for one.

@@ -4,7 +4,8 @@
  * rest must neither commit over a broken watch nor be applied as a plain write.
  *
  * It assumes what the README lists as known issues: the client is back before its mark is swept,
- * and a MULTI's mark commits and its gateway has seen the break or died.
+ * a MULTI's mark commits and its gateway has seen the break or died, and that MULTI's EXEC has not
+ * run. The hold on a first write, which is for one that has, only makes New slower.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */

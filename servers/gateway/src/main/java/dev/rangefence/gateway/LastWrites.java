@@ -83,6 +83,11 @@ final class LastWrites {
     return awaited;
   }
 
+  /** Whether the next command is a first write that waits for what had once followed it. */
+  boolean awaitsMore() {
+    return awaited > 0;
+  }
+
   private static long hashAsQueued(Command command) {
     return Resends.hash(1, command);
   }
@@ -96,14 +101,19 @@ final class LastWrites {
   void expect(int behind, boolean more) {
     started++;
     following = behind;
-    if (restOfPipeline == 0) {
+    if (restOfPipeline > 0) {
+      restOfPipeline--;
+    } else if (!broken) {
       found.clear();
       stillArriving = more && behind < awaited;
-    } else {
-      restOfPipeline--;
     }
     awaited = -1;
     firstAttempt = null;
+  }
+
+  /** All that has arrived is answered, so a write that comes now may repeat one, as it was told. */
+  void noticePause() {
+    found.clear();
   }
 
   /** Hears that the command is a write inside a {@code MULTI}. */
@@ -122,7 +132,7 @@ final class LastWrites {
   void begin(LongSupplier hashOfWrite, Command command, boolean couldBeResent) {
     hash = caller.mayResend() ? hashOfWrite.getAsLong() : 0;
     hasWritten = true;
-    if (broken) {
+    if (broken && !isGuarded(hash)) {
       keep(null);
       return;
     }
@@ -136,7 +146,7 @@ final class LastWrites {
       earlier = resends.take(caller, caller.mayResend() ? () -> hash : hashOfWrite, this::counts);
     }
     mayBeResending &= earlier != null;
-    if (caller.mayResend()) {
+    if (caller.mayResend() && !broken) {
       remember(earlier);
     }
     firstAttempt = earlier == null ? null : earlier.effect();
@@ -195,9 +205,46 @@ final class LastWrites {
       resends.noteUnanswered(caller, hash, effect);
     } else if (caller.mayResend()) {
       recent.put(started, new Done(hash, effect, null));
-      found.computeIfPresent(
-          hash, (_, it) -> new Resends.Earlier(it.endedNanos(), it.end(), effect));
+      if (effect != null && found.containsKey(hash)) {
+        resends.noteRepeated(caller, hash, effect);
+      }
     }
+    found.computeIfPresent(hash, (_, it) -> new Resends.Earlier(it.endedNanos(), it.end(), effect));
+  }
+
+  /**
+   * Finds the resends among the writes that will still run though the input has ended, which may
+   * have cut off what follows them. Call it before {@link #onBreak}, which makes others known too.
+   */
+  void onInputEnd(List<PendingWrite> pending) {
+    for (PendingWrite write : pending) {
+      Resends.Earlier earlier = found.getOrDefault(write.hash(), firstAttemptOf(write));
+      if (earlier != null) {
+        found.put(write.hash(), earlier);
+      }
+      mayBeResending &= earlier != null;
+    }
+  }
+
+  private Resends.@Nullable Earlier firstAttemptOf(PendingWrite write) {
+    Resends.Earlier inMulti = resends.peek(caller, hashAsQueued(write.command()));
+    if (mayBeResending && inMulti != null && write.behind() < inMulti.end().most()) {
+      return inMulti;
+    }
+    Resends.Earlier earlier = resends.peek(caller, write.hash());
+    return earlier != null && (mayBeResending || earlier.end().wasUnanswered()) ? earlier : null;
+  }
+
+  /** It will still run, perhaps after its resend has arrived. A guarded one can do no harm then. */
+  void noteUnstarted(long hashOfWrite) {
+    if (!isGuarded(hashOfWrite)) {
+      resends.noteUnanswered(caller, hashOfWrite, null);
+    }
+  }
+
+  private boolean isGuarded(long hashOfWrite) {
+    Resends.Earlier earlier = found.get(hashOfWrite);
+    return earlier != null && !Effect.NONE.equals(earlier.effect());
   }
 
   /**
@@ -218,9 +265,9 @@ final class LastWrites {
   /**
    * Some libraries leave out the commands that their callers have given up, so for a last write one
    * that follows is enough. A repeated resend gets no new minute, or a job could fail for ever.
+   * The next one will also bring what this one has not started.
    */
   private void handOver(ConcurrentNavigableMap<Long, Done> log) {
-    String sender = caller.identity();
     long nowNanos = resends.nanos();
     int left = log.size();
     for (Map.Entry<Long, Done> entry : log.entrySet()) {
@@ -228,11 +275,12 @@ final class LastWrites {
       boolean amongTheLast = left-- <= Resends.ALWAYS_KEPT;
       long behind = started - entry.getKey();
       long least = amongTheLast && !caller.resendsAll() ? Math.min(behind, 1) : behind;
+      Resends.End end = new Resends.End(least, behind + restOfPipeline);
       long endedNanos = done.repeats == null ? nowNanos : done.repeats.endedNanos();
       resends.note(
-          sender,
+          caller,
           done.hash,
-          new Resends.Earlier(endedNanos, new Resends.End(least, behind), done.effect),
+          new Resends.Earlier(endedNanos, end, done.effect),
           amongTheLast);
     }
   }

@@ -14,6 +14,7 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -90,6 +91,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private long queuedBytes;
   private int running;
   private boolean alone;
+  private boolean execRunning;
   private boolean advancing;
   private boolean reading;
   private boolean draining;
@@ -243,6 +245,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
       abandon();
     }
     advancing = false;
+    if (running == 0 && queue.isEmpty() && !reading && !isInACommand()) {
+      conversation.lastWrites().noticePause();
+    }
     regulateReading();
     if (finishing && queue.isEmpty()) {
       replies.closeAfterLast();
@@ -278,7 +283,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
         plenty ? queue.size() < MAX_QUEUED && queuedBytes < MAX_QUEUED_BYTES : queue.isEmpty();
     // Some clients send a whole pipeline before they read, and would wait for us for ever.
     boolean read = room || !channel.isWritable() || (plenty && hasWaited(HELD_UP_NANOS));
-    channel.config().setAutoRead(read);
+    // Only reading shows that nothing follows a held write.
+    boolean listens = queue.size() == 1 && conversation.lastWrites().awaitsMore();
+    channel.config().setAutoRead(read || listens);
     keepLooking();
   }
 
@@ -361,6 +368,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
       excusedUntilNanos = nowNanos;
     }
     alone = next.verb.kind() != Verb.Kind.READ;
+    execRunning = next.verb.kind() == Verb.Kind.EXEC;
     queuedBytes -= next.heldBytes();
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
@@ -409,6 +417,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     running--;
     runningWrite = null;
     alone = false;
+    execRunning = false;
     memory.release(done.heldBytes());
     slot.fill(reply, conversation.resp3(), ofWrite);
     advance();
@@ -449,6 +458,10 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     } else if (event instanceof ChannelInputShutdownEvent) {
       HalfClose.keepOpen(channel);
       if (conversation.caller().mayResend()) {
+        List<Command> commands = queue.stream().map(Queued::command).toList();
+        conversation
+            .lastWrites()
+            .onInputEnd(PendingWrite.among(commands, conversation.transaction(), execRunning));
         noteUnanswered();
         noteQueuedWrites();
       } else if (shard.clock().nanos() - lastInputNanos >= HALF_CLOSE_NANOS) {
@@ -501,12 +514,10 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** They will still run, perhaps after their resends have arrived. */
   private void noteQueuedWrites() {
     for (Queued next : queue) {
       if (next.verb.kind() == Verb.Kind.WRITE) {
-        long hash = Resends.hash(0, next.command);
-        shard.resends().noteUnanswered(conversation.caller(), hash, null);
+        conversation.lastWrites().noteUnstarted(Resends.hash(0, next.command));
       }
     }
   }

@@ -473,6 +473,32 @@ class ReconnectTest {
   }
 
   @Test
+  @ExpectedToFail("another gateway holds a first write for no more than 0.4 s")
+  void orIsSlow() {
+    resendRest(true, REST.indexOf("value"), LastWrites.WAIT);
+  }
+
+  @Test
+  @ExpectedToFail("another gateway holds a first write only while it can read on")
+  void orIsTooLargeToBeReadAhead() {
+    Rig resumed = connect("Lettuce");
+    String large = "SET {t}large " + "x".repeat(600_000);
+    resumed.send(Rig.wireOf("SET {t}acl editor", large) + "*1");
+
+    assertThat(revoker.client.table).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("another gateway runs a held write when its connection is closed")
+  void orIsClosedHalfWay() {
+    Rig resumed = connect("Lettuce");
+    resumed.send(REST.substring(0, REST.indexOf("value")));
+    resumed.endInput();
+
+    assertThat(revoker.client.table).isEmpty();
+  }
+
+  @Test
   void aPlainWriteThatWasOnceInATransactionIsOnlyDelayed() {
     Rig job = new Rig(revoker).as("Lettuce");
     job.ask("MULTI", "SET {lock}by nobody", "DEL lock", "EXEC");
