@@ -16,4 +16,4 @@ A third attempt is also held for the commands that the second had not started.
 
 **Cost.** A library's program that closes without awaiting its replies, and within a minute repeats a write whose key has changed since, has that write left out, and does not read the `UNKNOWN`. That was so only for a write that had started before the close. These are a resend's bytes.
 
-Tests: `RepeatedResendsTest.aResendThatIsClosedHalfWay...` and the three after it.
+Tests: `RepeatedResendsTest.aResendThatIsClosedHalfWay...` and the four after it.

@@ -8,6 +8,8 @@ Found by a model that tested [that fix](bug-a-large-resent-pipeline-passes-for-n
 | On a slow link, a write that was repeated after `UNKNOWN` got it again and again | It counted as part of the resend for as many commands as the old connection had run | That ends once all that has arrived is answered | `aJobOnASlowLink...` |
 | A job with a timeout of 0.3 s failed for ever | Each run was held and gave up, which renewed the note that held it | [Each connection's note has its own minute](bug-two-resends-share-one-guard.md) | `aJobWithAShortTimeout...` |
 
+A test of the second fix showed that a command of which only the first byte had arrived did not count as begun, since the decoder takes that byte at once. The gateway now looks at the last byte that it has read (`aSlowResendThatHasItTwice...`).
+
 **Still open.**
 
 - Such a job is still held for that minute, and times out (`orNotAtAll`). Taking the hold out would bring back the undone revocation, which is worse, and a shorter one would not outlast a lost packet.

@@ -264,8 +264,8 @@ final class LastWrites {
 
   /**
    * Some libraries leave out the commands that their callers have given up, so for a last write one
-   * that follows is enough. A repeated resend gets no new minute, or a job could fail for ever.
-   * The next one will also bring what this one has not started.
+   * that follows is enough. A repeated resend gets no new minute, or a job could fail for ever. The
+   * next one will also bring what this one has not started.
    */
   private void handOver(ConcurrentNavigableMap<Long, Done> log) {
     long nowNanos = resends.nanos();
@@ -278,10 +278,7 @@ final class LastWrites {
       Resends.End end = new Resends.End(least, behind + restOfPipeline);
       long endedNanos = done.repeats == null ? nowNanos : done.repeats.endedNanos();
       resends.note(
-          caller,
-          done.hash,
-          new Resends.Earlier(endedNanos, end, done.effect),
-          amongTheLast);
+          caller, done.hash, new Resends.Earlier(endedNanos, end, done.effect), amongTheLast);
     }
   }
 }

@@ -31,6 +31,9 @@ final class UnfinishedLine extends ChannelInboundHandlerAdapter {
   private int heldBytes;
   private boolean skipping;
 
+  /** The decoder takes a line's first byte out of its buffer at once. */
+  private boolean begun;
+
   UnfinishedLine(MemoryPool.Account memory, BooleanSupplier mayKeepMore, CommandReader reader) {
     this.memory = memory;
     this.mayKeepMore = mayKeepMore;
@@ -49,6 +52,9 @@ final class UnfinishedLine extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object input) {
+    if (input instanceof ByteBuf bytes && bytes.isReadable()) {
+      begun = bytes.getByte(bytes.writerIndex() - 1) != '\n';
+    }
     if (skipping && input instanceof ByteBuf bytes) {
       int length = bytes.bytesBefore((byte) '\r');
       skipping = length < 0;
@@ -80,7 +86,7 @@ final class UnfinishedLine extends ChannelInboundHandlerAdapter {
   }
 
   boolean hasBegun() {
-    return line.isReadable();
+    return begun;
   }
 
   int heldBytes() {

@@ -81,8 +81,7 @@ class RepeatedResendsTest {
         "SET k v;" + GRANT + ";" + LARGE,
         "SET k v;MULTI;" + GRANT + ";EXEC",
         "SET k v;GET y;MULTI;GET {t}x;" + LARGE + ";" + GRANT + ";EXEC",
-        "MULTI;SET k v;EXEC;" + GRANT,
-        "SET k v;MULTI;SET x v;DISCARD;" + GRANT
+        "MULTI;SET k v;EXEC;" + GRANT
       })
   void norDoesOneThatIsClosedWhileItsWritesAreQueued(String pipeline) {
     String[] commands = pipeline.split(";", -1);
@@ -92,6 +91,21 @@ class RepeatedResendsTest {
     assertThat(askAndEndInput(commands)).contains("-UNKNOWN");
     assertRevoked();
     assertThat(connect().ask(commands)).contains("-UNKNOWN");
+    assertRevoked();
+  }
+
+  @Test
+  void norDoesOneBehindADiscardedTransaction() {
+    String[] commands = {"SET k v", "MULTI", "SET x v", "DISCARD", GRANT};
+    loseRepliesTo(commands);
+    revoker.ask(REVOKE);
+
+    assertThat(askAndEndInput(commands)).contains("-UNKNOWN");
+    assertRevoked();
+    Rig third = connect();
+    third.ask(commands);
+    third.pass(LostMulti.PATIENCE); // The second has left its MULTI's mark.
+    assertThat(third.replies()).contains("-UNKNOWN");
     assertRevoked();
   }
 
