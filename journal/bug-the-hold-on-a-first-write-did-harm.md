@@ -4,7 +4,7 @@ Found by a model that tested [that fix](bug-a-large-resent-pipeline-passes-for-n
 
 | How it showed | Cause | Fix | Test in `RepeatedResendsTest` |
 |---|---|---|---|
-| A job that awaits each reply got `UNKNOWN` while others loaded data | With memory short, the gateway stops reading behind a queued command, and took that for a resend that is still arriving | It reads on while the held write is all that is queued | `aJobThatAwaitsItsReplies...` |
+| A job that awaits each reply got `UNKNOWN` while memory was short. Only the unit test showed this: a real load did not | With memory short, the gateway stops reading behind a queued command, and took that for a resend that is still arriving | It reads on while the held write is all that is queued | `aJobThatAwaitsItsReplies...` |
 | On a slow link, a write that was repeated after `UNKNOWN` got it again and again | It counted as part of the resend for as many commands as the old connection had run | That ends once all that has arrived is answered | `aJobOnASlowLink...` |
 | A job with a timeout of 0.3 s failed for ever | Each run was held and gave up, which renewed the note that held it | [Each connection's note has its own minute](bug-two-resends-share-one-guard.md) | `aJobWithAShortTimeout...` |
 
