@@ -24,20 +24,6 @@ A server renews only after an answer, so a renewal shows both ways.
 
 The leader's install comes up to half a second later, and only when a live target has not made its own within a second.
 
-## What is left
+## The next leader
 
-A leader that hears nobody gives way after 6 s, and the next puts its marker on the last position of each storage group (I4). If the moving range holds one, its fallback ends there.
-`FallbackTest.andIfItIsTheRangeThatTheirNextLeaderMarks` shows it, and is expected to fail. Neither of these was built:
-
-| Option | Objection |
-|---|---|
-| Mark only once a server has renewed | Older copies of the controllers would not halt meanwhile, and those may be the ones that the servers hear |
-| Mark another position if that range is unfenced | A range whose release never arrived looks fenced, and falls back too. Later leaders would also not know which range needs a fresh token before it moves |
-
-## Controllers that die one after another
-
-A model that recorded clients' requests killed the leader during moves, and the other two controllers just after the next election. Ranges that held a marker stayed out in 9 of 12 tries, for the cause above. This is open.
-
-Twice a range with no marker stayed out too. `FallbackTest.aReleasedRangeFallsBackIfTheNextLeaderGrantsItAndDies` stages that, and is expected to fail.
-By reading, the new leader knows of no move, so it frees the released range and grants it with no `Prefetch`. A server offers a token only for a range that it was asked to copy, and the old owner's guard has fallen.
-Offering every unfenced grant would change which ranges M7 covers. It was not tried.
+A leader that hears nobody gives way after 6 s, and the next one kept some ranges out again. [That has its own entry](bug-a-move-stays-out-if-controllers-die-in-turn.md).

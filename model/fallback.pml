@@ -1,6 +1,8 @@
 /*
  * One range on its way from A to B, under controllers that may fall silent towards either at any
- * step: rules M6 and M7 of docs/protocol.md. B's later grants stand for those of any next owner.
+ * step: rules M6 and M7 of docs/protocol.md. B's later grants stand for those of any next owner,
+ * A included: a grant that comes back to A is an offer to itself. The range is one position, so
+ * a position that a leader has marked (I4) is a range with a higher guard.
  *
  * Time appears as the two facts that the drift bound buys. A's promise outlasts the window that
  * began when the leader asked for that very release. The grace outlasts storage's word.
@@ -92,6 +94,12 @@ byte cachedB, cachedBack;
 #define mustForsake (wary && (fenced || token <= offered))
 #endif
 
+#ifdef BUG_NAMED_BY_THE_MAP_SUFFICES
+#define mayTakeLater true
+#else
+#define mayTakeLater (back > 0)
+#endif
+
 inline write(cached) { writes++; stored = writes; cached = stored }
 
 inline offer(t, fromA) { offered = t; offeredFromA = fromA; wary = true }
@@ -176,6 +184,8 @@ end:
        guard = held; guardIn = true; cachedB = stored }
   :: d_step { held > own && !recorded && held != forsaken ->                  /* M7 */
        guardIn = false; cachedB = 0; forsaken = held; offer(held, heldFromA) }
+  :: d_step { mayTakeLater && offered > back && !offeredFromA && !wordB ->
+       back = offered }            /* A token from when the map named B: its own, or an offer. */
   :: d_step { back > 0 && guard <= back && !wordB ->
        assert(fallback != back); guard = back; wordB = true; cachedBack = stored }
   :: d_step { wordB -> wordB = false; cachedBack = 0 }

@@ -403,7 +403,6 @@ class FallbackTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("a new leader's marker outranks the token that the range has fallen back under")
   void andIfItIsTheRangeThatTheirNextLeaderMarks() {
     cluster.await(cluster.admin.move(Long.MAX_VALUE, a.name()));
     var wires = cluster.world.wires();
@@ -417,11 +416,43 @@ class FallbackTest extends Story {
 
     cluster.runFor(seconds(26));
 
-    assertThat(cluster.takesWrites(Long.MAX_VALUE)).as("under the next").isTrue();
+    assertThatTheLastRangeTakesWritesWhereverStorageWould();
+  }
+
+  /** The new leader hears no server, so the fallback first asks when the marker is in. */
+  @ParameterizedTest
+  @ValueSource(classes = {LeaseMessage.Released.class, LeaseMessage.Installed.class})
+  void aMovingRangeFallsBackIfTheNextLeaderMarksItAndDies(Class<?> lost) {
+    cluster.await(cluster.admin.move(Long.MAX_VALUE, a.name()));
+    cluster.world.wires().holdAt("*", "*", lost::isInstance);
+    cluster.admin.move(Long.MAX_VALUE, b.name());
+    cluster.runFor(seconds(0.05));
+    cluster.world.wires().hold("cache-*", "controller-*");
+    cluster.crashController(cluster.leader());
+    cluster.runUntil(this::isLastPositionMarked, seconds(10));
+    killControllers();
+
+    cluster.runFor(seconds(4));
+
+    assertThatTheLastRangeTakesWritesWhereverStorageWould();
+  }
+
+  private boolean isLastPositionMarked() {
+    return cluster.storage.guard(Long.MAX_VALUE).isAbove(cluster.storage.guard(Long.MAX_VALUE - 1));
+  }
+
+  /** Nobody holds a marker's token, so storage takes no write at that one position. */
+  private void assertThatTheLastRangeTakesWritesWhereverStorageWould() {
+    assertThat(isLastPositionMarked()).isTrue();
+    assertThat(a.serves(Long.MAX_VALUE)).as("it serves where its guard has fallen").isFalse();
+    for (long position : List.of(Interval.ALL.divide(64).getLast().first(), Long.MAX_VALUE - 1)) {
+      assertThat(a.writes(position)).as("the range takes writes").isTrue();
+      assertThat(a.agent.nextVersion(a.agent.tenureAt(position), position).token())
+          .isEqualTo(cluster.storage.guard(position));
+    }
   }
 
   @Test
-  @ExpectedToFail("a released range stays out if a new leader grants it and dies before its record")
   void aReleasedRangeFallsBackIfTheNextLeaderGrantsItAndDies() {
     var wires = cluster.world.wires();
     String first = cluster.leader();
@@ -431,6 +462,23 @@ class FallbackTest extends Story {
     Token released = cluster.storage.guard(POSITION);
     cluster.crashController(first);
     cluster.runUntil(() -> cluster.storage.guard(POSITION).isAbove(released), seconds(10));
+    killControllers();
+
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.takesWrites(POSITION)).as("the range takes writes").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("a leader with nobody to give a released range to fences it for nobody")
+  void soDoesOneThatTheNextLeaderCanGrantToNobody() {
+    var wires = cluster.world.wires();
+    wires.holdAt("*", "*", LeaseMessage.Released.class::isInstance);
+    cluster.admin.drain(a.name());
+    cluster.runUntil(() -> !a.serves(POSITION), seconds(3));
+    List.of(b, c).forEach(owner -> wires.hold(owner.name(), "controller-*"));
+    cluster.crashController(cluster.leader());
+    cluster.runFor(seconds(3));
     killControllers();
 
     cluster.runFor(seconds(10));

@@ -55,23 +55,42 @@ public final class GuardInstaller {
   }
 
   /**
-   * Installs the guard unless it is in, and says whether it stands throughout {@code claim}. Fails
-   * if storage does not say.
+   * Installs the guard unless it is in, and says where in {@code claim} it stands. It passes over
+   * single positions with a higher guard, as leaders leave them (I4). If any more has fallen, the
+   * answer is nowhere. Fails if storage does not say.
    */
-  public static CompletableFuture<Boolean> stands(Store store, Claim claim, HolderId holder) {
+  public static CompletableFuture<List<Interval>> standing(
+      Store store, Claim claim, HolderId holder) {
+    return standing(store, claim, holder, List.of(claim.interval()));
+  }
+
+  private static CompletableFuture<List<Interval>> standing(
+      Store store, Claim rest, HolderId holder, List<Interval> parts) {
     return store
-        .install(claim.interval(), claim.token(), holder)
-        .thenCompose(result -> {
-          if (result instanceof InstallResult.Retry) {
-            throw new IllegalStateException("storage did not answer");
-          } else if (result instanceof InstallResult.Covered(Interval covered, _)) {
-            List<Interval> rest = claim.interval().minus(covered);
-            return rest.isEmpty()
-                ? CompletableFuture.completedFuture(true)
-                : stands(store, new Claim(rest.getFirst(), claim.token()), holder);
-          }
-          return CompletableFuture.completedFuture(false);
-        });
+        .install(rest.interval(), rest.token(), holder)
+        .thenCompose(result ->
+            switch (result) {
+              case InstallResult.Retry _ ->
+                  throw new IllegalStateException("storage did not answer");
+              case InstallResult.Covered(Interval covered, _) ->
+                  standingAfter(covered, store, rest, holder, parts);
+              case InstallResult.Outranked(Interval at, _) when at.first() == at.last() ->
+                  standingAfter(
+                      at,
+                      store,
+                      rest,
+                      holder,
+                      parts.stream().flatMap(part -> part.minus(at).stream()).toList());
+              default -> CompletableFuture.completedFuture(List.<Interval>of());
+            });
+  }
+
+  private static CompletableFuture<List<Interval>> standingAfter(
+      Interval answered, Store store, Claim asked, HolderId holder, List<Interval> parts) {
+    List<Interval> rest = asked.interval().minus(answered);
+    return rest.isEmpty()
+        ? CompletableFuture.completedFuture(parts)
+        : standing(store, new Claim(rest.getFirst(), asked.token()), holder, parts);
   }
 
   /** {@code holder} names the lease that the claim was granted to (G10). */

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * waiting --the promise and the term are over--> settling --no write is out--> asking
  * asking --the guard stands--> serving
  * asking, serving --it does not--> over --the target offers its own (M7)--> waiting
+ * serving --a leader has marked a position (I4)--> waiting
  * any --word from the controllers--> waiting
  * </pre>
  *
@@ -57,9 +58,13 @@ final class Fallbacks {
     Step step = Step.WAITING;
     Runnable voidLookups = () -> {};
 
+    /** What it serves: the range, less the positions that a leader has marked. */
+    List<Interval> parts;
+
     Attempt(HeldRange range, Guard guard) {
       this.range = range;
       this.guard = guard;
+      this.parts = List.of(range.claim.interval());
     }
 
     Interval interval() {
@@ -92,7 +97,7 @@ final class Fallbacks {
   /** The controllers are being told of the release of {@code range}. */
   void onReleased(HeldRange range, HolderId self) {
     stayOut(range);
-    if (range.hasServed() && attemptAt(range) == null) {
+    if (range.mayFallBack() && attemptAt(range) == null) {
       begin(range, new Guard(range.claim.token(), self));
     }
   }
@@ -123,6 +128,7 @@ final class Fallbacks {
   /** The old owner has turned down this server's offer for good, since the map names this one. */
   void takeBack(HeldRange range, HolderId self) {
     stayOut(range);
+    range.servedByNoOther = true;
     begin(range, new Guard(range.claim.token(), self));
   }
 
@@ -248,13 +254,22 @@ final class Fallbacks {
    */
   private CompletableFuture<Boolean> ask(Attempt attempt) {
     Claim claim = new Claim(attempt.interval(), attempt.guard.token());
-    return GuardInstaller.stands(store, claim, attempt.guard.holder())
-        .thenApply(stands -> {
-          if (!stands) {
-            stop(attempt);
-          }
-          return stands;
-        });
+    return GuardInstaller.standing(store, claim, attempt.guard.holder())
+        .thenApply(standing -> onAnswer(attempt, standing));
+  }
+
+  /** Returns whether the guard stands wherever the attempt serves, or is about to. */
+  private boolean onAnswer(Attempt attempt, List<Interval> standing) {
+    List<Interval> fallen = Suspensions.without(attempt.parts, standing);
+    if (standing.isEmpty()) {
+      stop(attempt);
+    } else if (attempt.step == Step.ASKING) {
+      attempt.parts = Suspensions.without(attempt.parts, fallen);
+      return true;
+    } else if (attempt.step == Step.SERVING && !fallen.isEmpty()) {
+      begin(attempt.range, attempt.guard);
+    }
+    return fallen.isEmpty();
   }
 
   private void serve(Attempt attempt, HeldLease lease) {
@@ -274,9 +289,11 @@ final class Fallbacks {
             own.revoke();
             lease.replaceView();
           };
-      tenures.begin(attempt.interval(), range.grant.firstEpoch(), own);
-      tenures.guarded(attempt.interval(), loop.clock().nanos());
-      dataPath.get().writable(attempt.interval());
+      for (Interval part : attempt.parts) {
+        tenures.begin(part, range.grant.firstEpoch(), own);
+        tenures.guarded(part, loop.clock().nanos());
+        dataPath.get().writable(part);
+      }
     }
   }
 

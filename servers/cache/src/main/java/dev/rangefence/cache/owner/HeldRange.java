@@ -51,6 +51,12 @@ final class HeldRange {
   boolean continuesService;
 
   /**
+   * It has yet to serve, but no other server can be serving there: it was granted back before the
+   * map named another, or its offer was turned down (M7).
+   */
+  boolean servedByNoOther;
+
+  /**
    * The grant of the move that brings it here, which may since have been split, until it serves.
    */
   @Nullable Grant arrivesBy;
@@ -73,6 +79,14 @@ final class HeldRange {
    */
   boolean hasServed() {
     return (wasGuarded || continuesService) && controllerKnowsFenced;
+  }
+
+  /**
+   * That the map names this server is not enough. It may have offered the token, and the old owner
+   * may be serving under it.
+   */
+  boolean mayFallBack() {
+    return hasServed() || servedByNoOther;
   }
 
   void cancelInstall() {

@@ -13,6 +13,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.PositionTable;
 import dev.rangefence.store.Guard;
 import dev.rangefence.store.HolderId;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +53,7 @@ final class Holdings implements GuardInstaller.Listener {
   private static final long SEQUENCE_TO_RENEW_AT = Version.MAX_SEQUENCE - (1 << 20);
 
   private final Loop loop;
-  private final Supplier<HolderId> holder;
-  private final BooleanSupplier inTerm;
+  private final LeaseKeeper keeper;
   private final Supplier<DataPath> dataPath;
   private final Confirmations confirmations;
   private final StorageWatch storageWatch;
@@ -64,10 +63,7 @@ final class Holdings implements GuardInstaller.Listener {
   private final Tenures tenures;
   private final Fallbacks fallbacks;
 
-  /** What this server was asked to copy from a live owner, and has yet to be granted. */
-  private final IntervalMap<Boolean> expected = new IntervalMap<>();
-
-  /** Those that have been granted, until they serve. */
+  /** Those that have been granted while the map names a live lease, until they serve. */
   private final Set<HeldRange> arriving = new LinkedHashSet<>();
 
   private final Set<HeldRange> awaitingTerm = new LinkedHashSet<>();
@@ -76,8 +72,7 @@ final class Holdings implements GuardInstaller.Listener {
   Holdings(
       Loop loop,
       Store store,
-      Supplier<HolderId> holder,
-      BooleanSupplier inTerm,
+      LeaseKeeper keeper,
       Supplier<DataPath> dataPath,
       Confirmations confirmations,
       StorageWatch storageWatch,
@@ -86,8 +81,7 @@ final class Holdings implements GuardInstaller.Listener {
     this.tenures = tenures;
     this.fallbacks = fallbacks;
     this.loop = loop;
-    this.holder = holder;
-    this.inTerm = inTerm;
+    this.keeper = keeper;
     this.dataPath = dataPath;
     this.confirmations = confirmations;
     this.storageWatch = storageWatch;
@@ -244,10 +238,6 @@ final class Holdings implements GuardInstaller.Listener {
     }
   }
 
-  void expect(Interval interval) {
-    expected.put(interval, true);
-  }
-
   void change(List<Interval> revoked, List<Grant> grants, Lease lease) {
     fallbacks.withdraw();
     PositionTable<HeldRange> before = ranges;
@@ -289,23 +279,23 @@ final class Holdings implements GuardInstaller.Listener {
       return;
     }
     replaced.forEach(this::drop);
-    fallbacks.forget(claim.interval());
     HeldRange range =
         same == null
             ? new HeldRange(grant, sequence, loop.clock().nanos())
             : new HeldRange(grant, same.sequence, same.issuedNanos);
+    range.servedByNoOther = comesBack(grant, replaced);
+    fallbacks.forget(claim.interval());
     range.controllerKnowsFenced = grant.fenced();
     range.guardIn = same != null && same.guardIn;
     range.wasGuarded = same != null && same.wasGuarded;
     if (same != null) {
       range.arrivesBy = same.arrivesBy;
-    } else if (!grant.fenced() && expected.gaps(claim.interval()).isEmpty()) {
+    } else if (!grant.fenced() && grant.shownOwner() != CacheServer.NOBODY) {
       range.arrivesBy = grant;
     }
     if (range.arrivesBy != null) {
       arriving.add(range);
     }
-    expected.remove(claim.interval());
     ranges = ranges.with(claim.interval(), range);
 
     if ((same != null && same.stage != Stage.HELD) || !fallbacks.admit(grant)) {
@@ -317,10 +307,21 @@ final class Holdings implements GuardInstaller.Listener {
     if (replaced.stream().anyMatch(old -> old.stage == Stage.RECALLING)) {
       recall(range);
     } else if (!range.guardIn) {
-      range.install = installer.install(claim, holder.get());
+      range.install = installer.install(claim, keeper.holder());
     } else {
       serveIfFenced(range);
     }
+  }
+
+  /** Whether {@code grant} returns a range that could have fallen back here until now (M7). */
+  private boolean comesBack(Grant grant, List<HeldRange> replaced) {
+    CacheServer self = keeper.self();
+    Interval interval = grant.claim().interval();
+    return !grant.fenced()
+        && self != null
+        && self.id() == grant.shownOwner()
+        && Stream.concat(replaced.stream(), Stream.ofNullable(fallbacks.rangeAt(interval.first())))
+            .anyMatch(old -> old.mayFallBack() && old.claim.interval().contains(interval));
   }
 
   private static boolean areServed(List<HeldRange> ranges, Interval interval) {
@@ -361,7 +362,7 @@ final class Holdings implements GuardInstaller.Listener {
 
   /** L10: what storage has said of the other ranges says nothing of a new one. */
   private boolean mayBeginToServe() {
-    return inTerm.getAsBoolean();
+    return keeper.isInTerm();
   }
 
   /** Serves the ranges that became ready outside the controllers' term. */
@@ -372,8 +373,9 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   /**
-   * Releases the ranges whose moves the term's end has cut short. One that is known to be recorded
-   * falls back here (M6). The others' tokens are given up for good, and returned (M7).
+   * Releases the ranges whose moves the term's end has cut short. One that is known to be recorded,
+   * or has come back, falls back here (M6). The others' tokens are given up for good (M7). Returns
+   * the unrecorded grants.
    */
   List<Grant> giveUpUnfinished() {
     Map<Grant, List<Interval>> unrecorded = new LinkedHashMap<>();
@@ -409,7 +411,7 @@ final class Holdings implements GuardInstaller.Listener {
     HeldRange range = heldOrReleasedAt(offered.interval().first());
     // A write that the offered guard fenced may have earned the range that very token.
     if (range == null
-        || !range.controllerKnowsFenced
+        || !range.mayFallBack()
         || !range.claim.interval().equals(offered.interval())
         || range.claim.token().isAbove(offered.token())
         || (range.claim.equals(offered) && range.wasGuarded)
@@ -432,7 +434,7 @@ final class Holdings implements GuardInstaller.Listener {
               ? new HeldRange(offered, new AtomicLong(), loop.clock().nanos())
               : held.getFirst();
       range.stage = Stage.RELEASED;
-      fallbacks.takeBack(range, holder.get());
+      fallbacks.takeBack(range, keeper.holder());
     }
   }
 
@@ -467,7 +469,7 @@ final class Holdings implements GuardInstaller.Listener {
     if (range.stage == Stage.RELEASED) {
       confirmations.released(range.claim, range.prompted);
       range.prompted = false;
-      fallbacks.onReleased(range, holder.get());
+      fallbacks.onReleased(range, keeper.holder());
     } else if (range.stage == Stage.HELD && range.wantsToken) {
       confirmations.wantToken(range.claim, Token.NONE);
     } else if (range.stage == Stage.HELD && range.guardIn && !range.controllerKnowsFenced) {

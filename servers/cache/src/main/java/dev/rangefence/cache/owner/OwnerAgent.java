@@ -105,8 +105,7 @@ public final class OwnerAgent implements Ownership {
         new Holdings(
             loop,
             store,
-            keeper::holder,
-            keeper::isInTerm,
+            keeper,
             this::dataPath,
             confirmations,
             storageWatch,
@@ -414,7 +413,6 @@ public final class OwnerAgent implements Ownership {
     }
 
     private void prefetch(Prefetch request) {
-      holdings.expect(request.interval());
       CompletableFuture<Boolean> ready = new CompletableFuture<>();
       Timer patience = loop.schedule(request.patience(), () -> ready.complete(false));
       ready.thenRun(patience::cancel);

@@ -15,7 +15,6 @@ import dev.rangefence.control.lease.LeaseMessage.Welcome;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.LeaseHolder;
-import dev.rangefence.controller.state.Range;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
@@ -150,7 +149,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       link.send(new LeaseMessage.Restoring(true));
     }
     List<Grant> grants =
-        leader.state.ranges().ownedBy(known.id()).stream().map(Range::grant).toList();
+        leader.state.ranges().ownedBy(known.id()).stream().map(leader.state::grantOf).toList();
     link.send(
         call,
         new Welcome(

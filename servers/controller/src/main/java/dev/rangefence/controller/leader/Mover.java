@@ -152,7 +152,6 @@ final class Mover {
       grant(move, range.claim());
     } else if (target != null && leases.isPresent(owner)) {
       move.stage = Stage.PREFETCHING;
-      // It is sent even if nobody waits, since it tells the target whom to offer its token (M7).
       target.send(new Prefetch(range.interval(), owner.server, patience));
       if (cannotWait(owner, target)) {
         askRelease(move);
@@ -251,7 +250,7 @@ final class Mover {
     move.stage = Stage.RELEASING;
     Range range = state.ranges().at(move.interval.first());
     if (marker.outranks(range) && !state.doubts().touch(range.interval())) {
-      // The release is asked for once the owner has a token that it could fall back under (M6).
+      // The release is asked for once the owner has a token that guards the whole range (M6).
       leaderTerm.commit(new Command.Refresh(List.of(range.claim()), Token.NONE));
       return;
     }

@@ -68,7 +68,7 @@ final class StorageMarker implements GuardInstaller.Listener {
     }
   }
 
-  /** Whether a marker may be above the range's token, which its owner could not fall back under. */
+  /** Whether a marker may be above the range's token, so that a fallback would leave it out. */
   boolean outranks(Range range) {
     return token.isAbove(range.token()) && positions.stream().anyMatch(range.interval()::contains);
   }

@@ -3,6 +3,7 @@ package dev.rangefence.controller.state;
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.LeaseMessage.Assigned;
 import dev.rangefence.control.lease.MapHistory;
 import dev.rangefence.controller.ControllerSettings;
@@ -202,6 +203,12 @@ public final class ControllerState {
   public HolderId holderIdOf(Range range) {
     LeaseHolder owner = holder(range.owner());
     return owner == null ? HolderId.NOBODY : new HolderId(owner.nonce());
+  }
+
+  /** {@code range} as its owner is told of it. It cannot fall back to an ended lease (M7). */
+  public Grant grantOf(Range range) {
+    long shown = holder(range.shownOwner()) == null ? NOBODY : range.shownOwner();
+    return new Grant(range.claim(), range.firstEpoch(), shown, range.isFenced());
   }
 
   /** The server of a lease that a range names, whether or not it has ended. */
@@ -525,7 +532,7 @@ public final class ControllerState {
   private void announce(Range range) {
     effects.added.add(range);
     if (range.owner() != NOBODY) {
-      assignment(range.owner()).grants().add(range.grant());
+      assignment(range.owner()).grants().add(grantOf(range));
     }
   }
 

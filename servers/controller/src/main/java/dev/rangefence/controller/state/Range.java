@@ -34,10 +34,6 @@ public record Range(
     return new Claim(interval, token);
   }
 
-  public Grant grant() {
-    return new Grant(claim(), firstEpoch, shownOwner, isFenced());
-  }
-
   Range grantedTo(long lease, Token fresh, long epoch) {
     return new Range(interval, lease, fresh, epoch, shownOwner, shownToken);
   }
