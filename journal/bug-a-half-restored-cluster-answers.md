@@ -40,7 +40,7 @@ The fact lived in the controllers' log and reached servers by their sessions, so
 | A client's leased copies | A server confirms the fact only a read lease's term after it has stopped extending them | `UnfinishedRestoreTest` |
 | Controllers that `recover` has rebuilt | `restore` keeps a hidden key in storage, which a recovery reads once its fence is in | `UnfinishedRestoreTest` |
 | A read that was waiting for storage as the restore began (from reading) | It is judged again before its answer | `RestoreHoldTest` |
-| A delete during the check of the files, which was acknowledged and then undone (read by a model that worked on the client) | The refusals begin before the check, and end if it fails | `BackupIT` has the failed check. None stages the delete |
+| A delete during the check of the files, which was acknowledged and then undone (read by a model that worked on the client) | The refusals begin before the check, and end if it fails | `BackupIT` has the failed check, and `HalfRestoredIT` the delete |
 
 The order is: set the fact, write the key, set the fact again. The second request covers a recovery between the first two steps. At the end the key goes first, so it never has a value in a cluster that serves.
 A resumed restore still checks first, since `--resume` may have been aimed at a cluster that is in use.
@@ -52,8 +52,7 @@ A resumed restore still checks first, since `--resume` may have been aimed at a 
 | The restore names it and stops | Built. The operator's word is taken as a count of expired leases, so it covers no server that is lost later |
 | The snapshot lists such servers | Every cluster that ever lost a server would write a new format. It has their count already, so after a snapshot is loaded the restore asks without a name |
 
-**What remains.** A recovery that gives up the group with the hidden key forgets the fact, but that operator has accepted absent keys. Rebuilt controllers know of no server from before, which matters only if a restore first begins after a recovery.
-A server that has left in good order counts as stopped, though its process takes a moment to end.
+**What remains.** A server that has left in good order counts as stopped, though its process takes a moment to end.
 
 **Cost.** A restore takes half a second longer, and `--abandon` needs a cache server and the right `write`. A restarted server answers from storage only once a leader has welcomed it. Each frame of a read and each miss tests the flag again.
 
@@ -61,3 +60,14 @@ A server that has left in good order counts as stopped, though its process takes
 
 Found by a model that read the code. With a group lost, `export --without-missing` reads a view of storage, and so passed by the cache servers that refuse during a restore.
 It wrote the restored part, and said that only the lost group's keys were missing. It now asks the controllers, as `backup` does, before its wait and again after it. Test: `WithoutMissingIT`.
+
+## Two gaps around a recovery
+
+The author of the last fix listed both, and a story showed each.
+
+- **The hidden key was lost with its storage group.** Rebuilt controllers then opened the cluster, and keys of healthy groups that were not yet restored read as absent. There are now 64 such keys, and any one of them counts.
+  One for each group would be exact, but tablets move, and the command would have to know the store.
+- **Rebuilt controllers knew of no server from before,** so a restore began while one that was cut off went on answering from storage. A recovery now counts as one expired lease with no name, which the snapshot already has room for.
+  Sparing a resumed restore would be wrong for controllers from a copy that was taken before every server had heard.
+
+`UnfinishedRestoreTest` has both. **Cost:** after a recovery, `restore` needs `--lost-servers-stopped`, and the count of expired leases is one higher. `--abandon` needs every storage group. A restored cluster starts with 64 tombstones.

@@ -9,12 +9,12 @@ import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.client.WriteException;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.store.directory.Reconciliation;
@@ -23,7 +23,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -237,10 +239,11 @@ public final class RestoreCommand extends TargetedCommand {
           });
       progress.report();
       finish(client, folder, manifest);
-    } catch (BulkWriter.Stopped | IOException | CompletionException | WriteException e) {
+    } catch (BulkWriter.Stopped | IOException | CompletionException e) {
       throw new CommandFailure(
           Exit.UNKNOWN,
-          e.getMessage() + ". The cluster has part of the backup: run this again with --resume",
+          ClusterAccess.messageOf(e)
+              + ". The cluster has part of the backup: run this again with --resume",
           e);
     }
     try {
@@ -283,10 +286,10 @@ public final class RestoreCommand extends TargetedCommand {
   private void begin(RangefenceClient client, long stopped) {
     try {
       target.admin().beginRestore(stopped).join();
-      client.put(Restores.MARK, Bytes.utf8("unfinished"));
-      // Controllers that were rebuilt before the mark was in know nothing of the first request.
+      forEachMark(mark -> client.putAsync(mark, Bytes.utf8("unfinished")));
+      // Controllers that were rebuilt before the marks were in know nothing of the first request.
       target.admin().beginRestore(stopped).join();
-    } catch (CompletionException | WriteException e) {
+    } catch (CompletionException e) {
       throw new CommandFailure(
           Exit.REFUSED,
           ClusterAccess.messageOf(e)
@@ -298,7 +301,7 @@ public final class RestoreCommand extends TargetedCommand {
 
   /** A value may have been in the way, and an operator may have accepted the loss of others. */
   private void finish(RangefenceClient client, BackupFolder folder, Manifest manifest)
-      throws IOException, WriteException {
+      throws IOException {
     long found = requireOnlyTheBackup(new Scan(client), folder, manifest, Exit.UNKNOWN);
     if (found < manifest.keys()) {
       throw new CommandFailure(
@@ -309,18 +312,24 @@ public final class RestoreCommand extends TargetedCommand {
     end(client);
   }
 
-  private void end(RangefenceClient client) throws WriteException {
-    client.delete(Restores.MARK);
+  private void end(RangefenceClient client) {
+    forEachMark(client::deleteAsync);
     target.admin().setRestoring(false).join();
+  }
+
+  private static void forEachMark(Function<Key, CompletableFuture<?>> write) {
+    CompletableFuture.allOf(Restores.MARKS.stream().map(write).toArray(CompletableFuture[]::new))
+        .join();
   }
 
   private void giveUp(RangefenceClient client) {
     try {
       end(client);
-    } catch (WriteException e) {
+    } catch (CompletionException e) {
       throw new CommandFailure(
           Exit.UNKNOWN,
-          e.getMessage() + ". The cluster refuses clients until 'rangefence restore --abandon'",
+          ClusterAccess.messageOf(e)
+              + ". The cluster refuses clients until 'rangefence restore --abandon'",
           e);
     }
   }

@@ -15,6 +15,7 @@ import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.store.Stored;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -91,6 +92,33 @@ class HalfRestoredIT {
 
       Cli.on(cluster).run("restore", backups).fails(4, "has lost 1 of the keys", "--resume");
       Cli.on(cluster).run("get", "{deny}ada").fails(3, "part of a backup");
+    }
+  }
+
+  /** The constraint keeps the refusals from ending, so they stay as the failed check found them. */
+  @Test
+  void clientsAreRefusedAlreadyWhileTheFilesAreChecked() throws IOException {
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    Path backups = backUpTheDenial();
+    Manifest manifest = new BackupFolder(backups).manifest(1).orElseThrow();
+    Files.writeString(backups.resolve(manifest.layers().getFirst().values().file()), "nay");
+    ClusterSpec small =
+        ClusterSpec.defaults()
+            .withCount(Role.CACHE, 1)
+            .withCount(Role.GATEWAY, 0)
+            .withCount(Role.CONTROLLER, 1);
+    try (PortClaim claim = PortClaim.any(1);
+        LocalPostgres database =
+            LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of());
+        LocalCluster cluster = LocalCluster.temporary(small.withStore(database.url()))) {
+      Cli cli = Cli.on(cluster);
+      database.sql("alter table rangefence.objects add constraint stay check (value is not null)");
+
+      cli.run("restore", backups, "--timeout", "5s").fails(4, "refuses clients until");
+
+      database.sql("alter table rangefence.objects drop constraint stay");
+      cli.run("delete", "{deny}ada").fails(3, "part of a backup");
+      cli.run("restore", backups).fails(3, "checksum");
     }
   }
 

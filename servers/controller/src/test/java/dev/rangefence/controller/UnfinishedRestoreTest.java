@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.store.WriteResult;
 import java.util.List;
@@ -94,9 +95,9 @@ class UnfinishedRestoreTest extends Story {
   @ValueSource(booleans = {true, false})
   void controllersThatAreRebuiltLearnFromStorageWhetherItIsUnfinished(boolean unfinished) {
     cluster.await(cluster.admin.beginRestore(0));
-    writeMark(Bytes.utf8("unfinished"));
+    Restores.MARKS.forEach(mark -> write(mark, Bytes.utf8("unfinished")));
     if (!unfinished) {
-      writeMark(null);
+      Restores.MARKS.forEach(mark -> write(mark, null));
     }
     restore(0);
 
@@ -108,12 +109,41 @@ class UnfinishedRestoreTest extends Story {
     assertThat(List.of(a, b, c)).allMatch(owner -> owner.agent.isRestoring() == unfinished);
   }
 
-  private void writeMark(Bytes value) {
-    long position = Restores.MARK.position();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void theyDoSoThoughStorageHasLostTheKeysOfAllButOneTablet(int kept) {
+    cluster.await(cluster.admin.beginRestore(0));
+    Restores.MARKS.stream()
+        .filter(mark -> Wire.TABLETS.get(kept).contains(mark.position()))
+        .forEach(mark -> write(mark, Bytes.utf8("unfinished")));
+    restore(0);
+
+    cluster.await(cluster.admin.recover());
+
+    assertThat(cluster.await(cluster.admin.isRestoring())).isTrue();
+  }
+
+  @Test
+  void aServerThatRebuiltControllersNeverKnewHoldsItUpUntilItIsSaidToHaveStopped() {
+    cutFromControllers(a);
+    restore(0);
+    cluster.await(cluster.admin.recover());
+    cluster.settle(seconds(10));
+
+    assertThatThrownBy(() -> cluster.await(cluster.admin.beginRestore(0)))
+        .hasMessageContaining("--lost-servers-stopped");
+
+    a.process.crash();
+    cluster.await(cluster.admin.beginRestore(cluster.status().expiredLeases()));
+    assertThat(List.of(b, c)).allMatch(owner -> owner.agent.wasToldOfRestore());
+  }
+
+  private void write(Key mark, Bytes value) {
+    long position = mark.position();
     Owner owner = cluster.ownerAt(position);
     Version version = owner.agent.nextVersion(owner.agent.tenureAt(position), position);
     Wire store = cluster.wires.get(owner.name());
-    assertThat(cluster.await(owner.process.call(() -> store.write(Restores.MARK, version, value))))
+    assertThat(cluster.await(owner.process.call(() -> store.write(mark, version, value))))
         .isInstanceOf(WriteResult.Applied.class);
   }
 

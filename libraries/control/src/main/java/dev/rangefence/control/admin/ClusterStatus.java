@@ -11,7 +11,8 @@ import java.util.List;
  * @param unsettledRanges how many ranges are moving, or have no owner that is renewing
  * @param movingRanges those of them that left a working owner within the last few seconds
  * @param moves how often a range has been handed over, not counting those of failed servers
- * @param expiredLeases how many leases ran out, not counting servers that left in good order
+ * @param expiredLeases how many leases ran out, not counting servers that left in good order. A
+ *     recovery counts as one
  * @param hotKeys the busiest positions, busiest first
  */
 public record ClusterStatus(

@@ -2,6 +2,8 @@ package dev.rangefence.control.admin;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.GatewayKeys;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** What the command that restores a backup and the nodes agree on. */
 public final class Restores {
@@ -17,10 +19,12 @@ public final class Restores {
           + " --resume. 'rangefence restore --abandon' gives up the rest";
 
   /**
-   * Has a value from before a restore's first write until after its last, so that controllers which
-   * are rebuilt from storage learn of it. Scans and backups leave it out.
+   * These have values from before a restore's first write until after its last, so that controllers
+   * which are rebuilt from storage learn of it. They lie all over, since storage may have lost some
+   * groups by then. Scans and backups leave them out.
    */
-  public static final Key MARK = GatewayKeys.prefix("restore").asKey();
+  public static final List<Key> MARKS =
+      IntStream.range(0, 64).mapToObj(i -> GatewayKeys.prefix("restore " + i).asKey()).toList();
 
   private Restores() {}
 }

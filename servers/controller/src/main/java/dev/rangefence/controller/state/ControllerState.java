@@ -315,6 +315,9 @@ public final class ControllerState {
   /** No leader serves while this applies, so it has no effects to pass on. */
   private void reset(Command.Reset reset) {
     if (reset.above().isAbove(lastToken)) {
+      if (witnessState.halt() == Halt.REBUILDING) {
+        strays.onForgotten(++expiredLeases);
+      }
       List.copyOf(ranges.all()).forEach(ranges::remove);
       holders.clear();
       doubts.set(List.of(), lastToken);

@@ -26,8 +26,13 @@ public final class Strays {
   void onExpired(CacheServer server, long expiry) {
     byAddress.putLast(server.address(), new Stray(server, expiry));
     if (byAddress.size() > MAX_NAMED) {
-      lastUnnamed = byAddress.pollFirstEntry().getValue().expiry();
+      lastUnnamed = Math.max(lastUnnamed, byAddress.pollFirstEntry().getValue().expiry());
     }
+  }
+
+  /** Controllers that are rebuilt cannot say whose leases they have outwaited, and count one. */
+  void onForgotten(long expiry) {
+    lastUnnamed = expiry;
   }
 
   void onJoined(Address address) {

@@ -10,9 +10,11 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.Stored;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -99,10 +101,10 @@ final class Recovery implements GuardInstaller.Listener {
   }
 
   private CompletableFuture<Void> noteRestore() {
-    return store
-        .read(Restores.MARK)
-        .thenCompose(mark ->
-            mark.value() == null
+    List<CompletableFuture<Stored>> marks = Restores.MARKS.stream().map(store::read).toList();
+    return CompletableFuture.allOf(marks.toArray(CompletableFuture[]::new))
+        .thenCompose(_ ->
+            marks.stream().allMatch(mark -> mark.join().value() == null)
                 ? CompletableFuture.completedFuture(null)
                 : leaderTerm.commit(new Command.SetRestoring(true)).thenAccept(_ -> {}));
   }
