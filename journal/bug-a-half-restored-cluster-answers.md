@@ -71,3 +71,17 @@ The author of the last fix listed both, and a story showed each.
   Sparing a resumed restore would be wrong for controllers from a copy that was taken before every server had heard.
 
 `UnfinishedRestoreTest` has both. **Cost:** after a recovery, `restore` needs `--lost-servers-stopped`, and the count of expired leases is one higher. `--abandon` needs every storage group. A restored cluster starts with 64 tombstones.
+
+## Four more ways round the refusals
+
+A model that tested the stores found these by reading.
+
+| Way | Fix | Test |
+|---|---|---|
+| Controllers were put back to a copy from just before the restore. No token had been issued since, so they needed no recovery, and told the servers that no restore was unfinished | The leader puts a new token into storage before the restore may begin (I4). Such a copy then halts, and its recovery reads the hidden keys | `UnfinishedRestoreTest` |
+| `backup` took a question that timed out for an earlier release's silence, and saved half a restore. `export --without-missing` never asked | Both look for the hidden keys in the very instant that they copy | `WholeJobIT`, for `backup` |
+| After the same mistake, `--abandon` left the hidden keys, so a later recovery closed a cluster in use | It always deletes them | `WholeJobIT` |
+| A run whose check failed ended the refusals, though a second run had begun meanwhile | It ends them only if the first hidden key still has the version that it wrote | `WholeJobIT`, for that step alone |
+
+Two runs that begin at the same moment can still end each other's refusals. Closing that needs the controllers to know which run holds them.
+Controllers from a copy that was taken during a finished restore refuse clients until `--abandon`. Letting absent keys end the refusals would open a cluster that has lost them.

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.cli.common.RestoreMarks;
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import java.io.IOException;
 import java.io.Writer;
@@ -147,6 +150,20 @@ class WholeJobIT {
     } finally {
       real.ok("restore", "--abandon");
     }
+  }
+
+  @Test
+  void norIsOneWhoseRestoreOnlyStorageShowsUntilThatIsAbandoned() {
+    try (RangefenceClient client = REAL.newClient()) {
+      Version overtaken = RestoreMarks.put(client);
+      RestoreMarks.put(client);
+      assertThat(RestoreMarks.deleteUnlessReplaced(client, overtaken)).isFalse();
+
+      real.run("backup", folder.resolve("half")).fails(3, "part of a backup");
+    } finally {
+      real.ok("restore", "--abandon");
+    }
+    real.ok("backup", folder.resolve("half"));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.rangefence.cli.backup;
 
 import dev.rangefence.cli.common.LostTablets;
+import dev.rangefence.cli.common.RestoreMarks;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cluster.ClusterAccess;
@@ -126,6 +127,7 @@ public final class BackupCommand extends TargetedCommand {
     Progress progress = new Progress("backed up", 0);
     AtomicInteger done = new AtomicInteger();
     try {
+      RestoreMarks.requireNoneIn(view);
       draft.begin();
       Parts.forEach(
           Math.min(MAX_THREADS, 2 * PacedSource.READS_PER_GROUP * overview.groups().size()),

@@ -2,6 +2,7 @@ package dev.rangefence.cli.backup;
 
 import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.cli.backup.Manifest.Part;
+import dev.rangefence.cli.common.RestoreMarks;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cli.data.Scan;
@@ -14,7 +15,7 @@ import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.store.directory.Reconciliation;
@@ -23,9 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -92,11 +91,8 @@ public final class RestoreCommand extends TargetedCommand {
 
   private void abandon() {
     boolean unfinished = target.admin().isRestoring().join();
-    if (unfinished) {
-      giveUp(client());
-    } else {
-      target.admin().setRestoring(false).join(); // Some server may have yet to hear of its end.
-    }
+    RangefenceClient client = client();
+    giveUp(() -> end(client)); // Some marks or servers may be left from an end that was cut short.
     System.out.println(
         unfinished
             ? "the cluster now serves the part of the backup that it has"
@@ -271,24 +267,25 @@ public final class RestoreCommand extends TargetedCommand {
       RangefenceClient client, long stopped, BackupFolder folder, Manifest manifest)
       throws IOException {
     boolean wasUnfinished = target.admin().isRestoring().join();
-    begin(client, stopped);
+    Version marks = begin(client, stopped);
     try {
       check(folder, manifest);
       requireEmpty(client);
     } catch (IOException | CommandFailure e) {
       if (!wasUnfinished) {
-        giveUp(client);
+        giveUp(() -> endUnlessOvertaken(client, marks));
       }
       throw e;
     }
   }
 
-  private void begin(RangefenceClient client, long stopped) {
+  private Version begin(RangefenceClient client, long stopped) {
     try {
       target.admin().beginRestore(stopped).join();
-      forEachMark(mark -> client.putAsync(mark, Bytes.utf8("unfinished")));
+      Version marks = RestoreMarks.put(client);
       // Controllers that were rebuilt before the marks were in know nothing of the first request.
       target.admin().beginRestore(stopped).join();
+      return marks;
     } catch (CompletionException e) {
       throw new CommandFailure(
           Exit.REFUSED,
@@ -313,18 +310,20 @@ public final class RestoreCommand extends TargetedCommand {
   }
 
   private void end(RangefenceClient client) {
-    forEachMark(client::deleteAsync);
+    RestoreMarks.delete(client);
     target.admin().setRestoring(false).join();
   }
 
-  private static void forEachMark(Function<Key, CompletableFuture<?>> write) {
-    CompletableFuture.allOf(Restores.MARKS.stream().map(write).toArray(CompletableFuture[]::new))
-        .join();
+  /** Another run may have begun during this one's check, and be writing. */
+  private void endUnlessOvertaken(RangefenceClient client, Version marks) {
+    if (RestoreMarks.deleteUnlessReplaced(client, marks)) {
+      target.admin().setRestoring(false).join();
+    }
   }
 
-  private void giveUp(RangefenceClient client) {
+  private static void giveUp(Runnable end) {
     try {
-      end(client);
+      end.run();
     } catch (CompletionException e) {
       throw new CommandFailure(
           Exit.UNKNOWN,

@@ -2,6 +2,7 @@ package dev.rangefence.cli.data;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.LostTablets;
+import dev.rangefence.cli.common.RestoreMarks;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
 import dev.rangefence.cluster.ClusterAccess;
@@ -115,6 +116,7 @@ public final class ExportCommand extends TargetedCommand {
     ClusterAccess access = target.access();
     ClusterView view = ClusterView.open(access.network(), access.loop(), overview, true).join();
     try {
+      RestoreMarks.requireNoneIn(view);
       export(new ViewScan(view)::next, view.missing().isEmpty(), sink);
       System.err.println("the export lacks " + Reconciliation.describe(view.missing()));
     } finally {

@@ -138,6 +138,21 @@ class UnfinishedRestoreTest extends Story {
     assertThat(List.of(b, c)).allMatch(owner -> owner.agent.wasToldOfRestore());
   }
 
+  @Test
+  void controllersFromACopyOfJustBeforeItDoNotEndIt() {
+    cluster.runFor(seconds(3));
+    long copy = cluster.group().end().index();
+    cluster.await(cluster.admin.beginRestore(0));
+    Restores.MARKS.forEach(mark -> write(mark, Bytes.utf8("unfinished")));
+
+    restore(copy);
+    cluster.runFor(seconds(5));
+    assertThat(List.of(a, b, c)).allMatch(owner -> owner.agent.isRestoring());
+
+    cluster.await(cluster.admin.recover());
+    assertThat(cluster.await(cluster.admin.isRestoring())).isTrue();
+  }
+
   private void write(Key mark, Bytes value) {
     long position = mark.position();
     Owner owner = cluster.ownerAt(position);

@@ -104,9 +104,12 @@ final class AdminRequests {
                   + " --lost-servers-stopped",
               leader.state.restoring()));
     }
-    return leader.state.restoring()
-        ? reply(spreadRestoring())
-        : setRestoring(true).thenCompose(_ -> beginRestore(stopped));
+    if (!leader.state.restoring()) {
+      return setRestoring(true).thenCompose(_ -> beginRestore(stopped));
+    }
+    AdminMessage spread = spreadRestoring();
+    return reply(
+        leader.marker.coversRestore() ? spread : new NotYet("storage has yet to answer", true));
   }
 
   private CompletableFuture<AdminMessage> setRestoring(boolean on) {

@@ -43,6 +43,7 @@ public final class Leader {
   final LeaderTerm leaderTerm;
   final Leases leases;
   final MapFeed mapFeed;
+  final StorageMarker marker;
   final Fencer fencer;
   final Mover mover;
   final Fitness fitness;
@@ -57,7 +58,6 @@ public final class Leader {
   private final Store store;
   private final Consumer<Runnable> afterNextLook;
   private boolean vouched;
-  private final StorageMarker marker;
   private boolean renumbering;
 
   /** Owners ask for a fresh token once in a session, and these have to wait for theirs (I7). */

@@ -16,10 +16,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Puts a token that nobody holds into every storage group whenever the leader or the voters have
- * changed (I4). Every copy of the controllers from before the change is then older than storage,
+ * changed, or a restore has begun (I4). Every copy of the controllers from before the change is then older than storage,
  * even while no range moves. So a former leader that still has a majority, of twins or of former
  * voters, halts at its next look.
  *
@@ -39,6 +40,13 @@ final class StorageMarker implements GuardInstaller.Listener {
   private final Set<Long> positions = new HashSet<>();
   private List<Address> marked = List.of();
   private Token token = Token.NONE;
+  private boolean restoring;
+
+  /** The highest that is known to be in some group. */
+  private Token inStorage = Token.NONE;
+
+  /** One that was issued after the unfinished restore began, or none. */
+  private Token sinceRestore = Token.NONE;
 
   StorageMarker(LeaderTerm leaderTerm, ControllerState state, Store store) {
     this.leaderTerm = leaderTerm;
@@ -53,7 +61,9 @@ final class StorageMarker implements GuardInstaller.Listener {
    */
   void start() {
     marked = leaderTerm.controllers();
+    restoring = state.restoring();
     mark(state.lastToken());
+    sinceRestore = restoring ? token : Token.NONE;
     leaderTerm.every(CHECK_PAUSE, this::checkVoters);
   }
 
@@ -66,6 +76,18 @@ final class StorageMarker implements GuardInstaller.Listener {
     if (token.isAbove(Token.NONE) && !effects.trusted.isEmpty()) {
       markGroupsOf(effects.trusted);
     }
+    if (token.isAbove(Token.NONE) && restoring != state.restoring()) {
+      restoring = state.restoring();
+      sinceRestore = Token.NONE;
+      if (restoring) {
+        markAnew().thenRun(() -> sinceRestore = token);
+      }
+    }
+  }
+
+  /** Whether every copy of the controllers from before the unfinished restore would halt. */
+  boolean coversRestore() {
+    return sinceRestore.isAbove(Token.NONE) && !sinceRestore.isAbove(inStorage);
   }
 
   /** Whether a marker may be above the range's token, so that a fallback would leave it out. */
@@ -76,8 +98,12 @@ final class StorageMarker implements GuardInstaller.Listener {
   private void checkVoters() {
     if (!leaderTerm.controllers().equals(marked)) {
       marked = leaderTerm.controllers();
-      leaderTerm.commit(new Command.TakeFloor()).thenAccept(floor -> mark(new Token(floor)));
+      markAnew();
     }
+  }
+
+  private CompletableFuture<Void> markAnew() {
+    return leaderTerm.commit(new Command.TakeFloor()).thenAccept(floor -> mark(new Token(floor)));
   }
 
   private void mark(Token next) {
@@ -96,9 +122,13 @@ final class StorageMarker implements GuardInstaller.Listener {
   }
 
   @Override
-  public void installed(Claim claim, Token replaced) {}
+  public void installed(Claim claim, Token replaced) {
+    inStorage = inStorage.max(claim.token());
+  }
 
   /** Storage has a higher token there, which outdates older controllers just as well. */
   @Override
-  public void outranked(Claim claim, Token above) {}
+  public void outranked(Claim claim, Token above) {
+    inStorage = inStorage.max(claim.token());
+  }
 }
