@@ -27,7 +27,8 @@ class UnfinishedRestoreTest extends Story {
     cluster.startOwner(a.name());
     cluster.runFor(seconds(15));
 
-    assertThat(cluster.owners.values()).allMatch(owner -> owner.agent.isRestoring());
+    assertThat(cluster.owners.values())
+        .allMatch(owner -> owner.agent.isRestoring() && owner.agent.wasToldOfRestore());
   }
 
   @Test
