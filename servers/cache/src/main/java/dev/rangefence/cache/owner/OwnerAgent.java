@@ -103,14 +103,7 @@ public final class OwnerAgent implements Ownership {
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
         new Holdings(
-            loop,
-            store,
-            keeper,
-            this::dataPath,
-            confirmations,
-            storageWatch,
-            tenures,
-            fallbacks);
+            loop, store, keeper, this::dataPath, confirmations, storageWatch, tenures, fallbacks);
     this.audit = new GuardAudit(store, keeper::holder, holdings, loop.clock(), links);
     this.offers =
         new GuardOffers(

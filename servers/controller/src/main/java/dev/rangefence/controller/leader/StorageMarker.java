@@ -20,9 +20,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Puts a token that nobody holds into every storage group whenever the leader or the voters have
- * changed, or a restore has begun (I4). Every copy of the controllers from before the change is then older than storage,
- * even while no range moves. So a former leader that still has a majority, of twins or of former
- * voters, halts at its next look.
+ * changed, or a restore has begun (I4). Every copy of the controllers from before the change is
+ * then older than storage, even while no range moves. So a former leader that still has a majority,
+ * of twins or of former voters, halts at its next look.
  *
  * <p>The token guards a single position of each group, once that is not in doubt (I7). So a copy
  * finds it in whichever group answers. The guard names that position's owner, which would otherwise
