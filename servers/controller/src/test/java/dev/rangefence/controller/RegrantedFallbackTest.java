@@ -18,6 +18,7 @@ class RegrantedFallbackTest extends Story {
     cluster.admin.move(POSITION, b.name());
     cluster.runUntil(() -> !a.serves(POSITION), seconds(1));
     killControllers();
+    cluster.runFor(seconds(1));
 
     for (String grant : grants.split(" ", -1)) {
       letALeaderGrantItAndDie("back".equals(grant));
@@ -57,7 +58,7 @@ class RegrantedFallbackTest extends Story {
   @Test
   void aTargetWhoseTokenTheOldOwnerServesUnderDoesNotFallBackUnderItsNextGrant() {
     letAServeUnderTheTokenOfARecordedMove();
-    cluster.world.wires().hold("controller-*", c.name());
+    cluster.world.wires().releaseTraps();
 
     grantItAndDieBeforeTheInstall(b);
 
@@ -67,6 +68,8 @@ class RegrantedFallbackTest extends Story {
   @Test
   void norUnderAThirdServersOffer() {
     letAServeUnderTheTokenOfARecordedMove();
+    cluster.world.wires().release("controller-*", c.name());
+    cluster.runFor(seconds(1.5));
     cluster.admin.drain(b.name());
     cluster.runFor(seconds(0.05));
     cluster
@@ -87,18 +90,20 @@ class RegrantedFallbackTest extends Story {
   /** The map then names B, but only a fence and its grace would end A's tenure in time. */
   private void letAServeUnderTheTokenOfARecordedMove() {
     var wires = cluster.world.wires();
+    wires.holdAt(b.name(), "*", LeaseMessage.Released.class::isInstance);
     wires.onNext(
         LeaseMessage.Installed.class::isInstance, () -> wires.hold("controller-*", "cache-*"));
     cluster.admin.move(POSITION, b.name());
     cluster.runUntil(() -> !a.serves(POSITION), seconds(1));
     cluster.runUntil(() -> a.writes(POSITION), seconds(4));
     assertThat(shownOwner()).isEqualTo(b.name());
-    wires.hold("controller-*", a.name());
+    List.of(a, b, c).forEach(owner -> wires.hold("controller-*", owner.name()));
+    wires.release("controller-*", "cache-*");
   }
 
   private void grantItAndDieBeforeTheInstall(Owner heir) {
     cluster.wires.get(heir.name()).cut = true;
-    cluster.world.wires().release("controller-*", "cache-*");
+    cluster.world.wires().release("controller-*", b.name());
     cluster.runUntil(() -> heir.agent.tenureAt(POSITION) != null, seconds(3));
     killControllers();
     cluster.runFor(seconds(2.2));
