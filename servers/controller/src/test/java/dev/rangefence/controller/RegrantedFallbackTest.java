@@ -103,6 +103,7 @@ class RegrantedFallbackTest extends Story {
 
   private void grantItAndDieBeforeTheInstall(Owner heir) {
     cluster.wires.get(heir.name()).cut = true;
+    cluster.wires.get(cluster.leader()).cut = true;
     cluster.world.wires().release("controller-*", b.name());
     cluster.runUntil(() -> heir.agent.tenureAt(POSITION) != null, seconds(3));
     killControllers();
