@@ -112,7 +112,8 @@ class HalfRestoredIT {
             LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of());
         LocalCluster cluster = LocalCluster.temporary(small.withStore(database.url()))) {
       Cli cli = Cli.on(cluster);
-      database.sql("alter table rangefence.objects add constraint stay check (value is not null)");
+      database.sql(
+          "alter table rangefence.objects add constraint stay check (value is not null) not valid");
 
       cli.run("restore", backups, "--timeout", "5s").fails(4, "refuses clients until");
 
