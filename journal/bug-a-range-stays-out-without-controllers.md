@@ -50,6 +50,7 @@ Starting the count again for keys that have not been written does not help eithe
 **A split move** of which one half was recorded. The other half waits for the controllers.
 Letting the target offer that half alone looks simple, but the halves share one token. The target would go on numbering writes under it in one half, and the old owner in the other, so [two writes would get one version](bug-two-writes-get-one-version.md).
 The half would need a token of its own at the split, and the old owner a fallback for a part of what it released. Both change M6 and M7, and neither was built.
+Another way was drafted, but never run: the target sets aside a block of the token's versions, and offers the half with that block. It needs a new message, and covers neither several such parts nor a target that first hears of the halves.
 
 `FallbackTest` has a story for the versions and one for the split move, which are expected to fail.
 
