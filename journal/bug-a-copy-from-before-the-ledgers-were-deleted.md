@@ -24,6 +24,8 @@ The founder used to be the first voter by name, which may be an empty disk. It i
 A leader gives a replica of a replaced lineage the same proof that it gives a damaged one: an entry that was committed without it. The replica then moves its files aside, and only after that takes the new lineage, as an outdated disk.
 From there it is the emptied node that the manual used to ask for, so `admission.pml` covers it unchanged. The files are kept, since they may hold the very writes that were given up.
 
+That the higher number is the later one [proved wrong](bug-a-history-that-was-given-up-outvotes-its-successor.md) after two recoveries from one copy. The terms decide that now.
+
 ## Tests
 
 `BadDiskTest.aCopyFromBeforeTheLedgersWereDeletedCatchesUp` was expected to fail, and passes. `AdmissionTest` shows that the copy waits for the proof, that the first voter may be empty, and that no lineage yields to an earlier one.

@@ -64,4 +64,21 @@ The same again, against 559c732b, which is release 0.3.1:
 | Move p50, ms | 9.15; 8.96; 9.02 | 15.8; 13.2; 15.0 |
 | Move p99, ms | 24.7; 22.9; 17.2 | 31.7; 24.4; 27.1 |
 
-Little on these paths changed between the two sets, so their difference is a measure of the method's noise. The manual gives the worse set.
+Little on these paths changed between the two sets, so their difference is a measure of the method's noise.
+
+## With the fixes of 0.3.2
+
+The same again, against 5a8feccf. A call from outside the client's loop now probes its stack, and each read tests for a restore.
+
+| | 7c8a25b4 | 5a8feccf |
+|---|---|---|
+| Queries/s per core, at that rate | 5,910; 6,010; 5,890 | 5,510; 5,400; 5,930 |
+| Query p50, ms | 0.247; 0.237; 0.251 | 0.295; 0.317; 0.252 |
+| Query p99, ms | 2.08; 2.45; 2.13 | 4.93; 4.90; 3.52 |
+| Write p50, ms | 2.18; 2.21; 2.16 | 2.61; 2.74; 2.29 |
+| Write p99, ms | 7.52; 6.82; 6.88 | 10.9; 9.41; 7.81 |
+| Storage's cores | 2.64; 2.46; 2.45 | 3.15; 3.22; 2.87 |
+| Move p50, ms | 8.83; 9.15; 8.51 | 17.4; 17.4; 14.3 |
+| Move p99, ms | 16.9; 21.6; 18.9 | 28.3; 30.2; 23.8 |
+
+By the medians, a core serves 7% fewer queries, a query takes 19% longer and its p99 2.3 times as long, a write 20% and a move 8.6 ms longer, and storage takes 28% more CPU. This is the worst set so far, and the manual gives it.

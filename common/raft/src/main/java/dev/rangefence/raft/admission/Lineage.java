@@ -4,8 +4,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The number that tells one history of a group from any other. A group that is founded again, after
- * its rosters were deleted, draws one a little above its last. So its number shows what it has
- * replaced, while that of an unrelated group does so with odds of 1 in 2^31.
+ * its rosters were deleted, draws one close to its last. So its number shows that they are related,
+ * while that of an unrelated group does so with odds of 1 in 2^30. Their terms show which is later.
  */
 final class Lineage {
   private static final long STEP = 1L << 26;
@@ -20,8 +20,8 @@ final class Lineage {
     return former == 0 ? random.nextLong(1, Long.MAX_VALUE) : former + random.nextLong(1, STEP);
   }
 
-  static boolean replaces(long lineage, long former) {
-    long distance = lineage - former;
-    return lineage != 0 && former != 0 && distance > 0 && distance < REACH;
+  static boolean areRelated(long one, long other) {
+    long distance = one - other;
+    return one != 0 && other != 0 && distance > -REACH && distance < REACH;
   }
 }

@@ -37,7 +37,7 @@ final class Responder {
       }
       boolean kin =
           !roster.isForeign(inquiry.lineage())
-              || Lineage.replaces(roster.lineage(), inquiry.lineage());
+              || Lineage.areRelated(roster.lineage(), inquiry.lineage());
       return inquiry.purpose() instanceof Prove && kin
           ? replica.prove().thenApply(proof -> Optional.of(report(proof.orElse(null))))
           : completedFuture(Optional.of(report(null)));

@@ -197,7 +197,9 @@ final class RollCall {
   }
 
   private Stream<Report> successors() {
-    return strangers.stream().filter(it -> Lineage.replaces(it.lineage(), own.lineage()));
+    return strangers.stream()
+        .filter(it -> Lineage.areRelated(it.lineage(), own.lineage()))
+        .filter(it -> Boot.isLeap(own.state().term(), it.state().term()));
   }
 
   private Stream<Report> peers() {

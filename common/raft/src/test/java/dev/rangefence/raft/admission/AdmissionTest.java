@@ -9,6 +9,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Witnesses;
+import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,7 +29,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** G9 in simulated time, with Raft played by hand. */
 class AdmissionTest {
   private final SimWorld world = new SimWorld(1);
-  private final Loop loop = world.process("all", Role.STORAGE).loop();
+  private final SimProcess process = world.process("all", Role.STORAGE);
+  private final Loop loop = process.loop();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Witnesses.Question> questions = new ArrayList<>();
   private List<Member> founders;
@@ -299,11 +301,119 @@ class AdmissionTest {
     assertThat(nodes).allMatch(node -> node.startedOverIn == 0);
   }
 
+  @Test
+  void twoDisksOfAHistoryThatWasGivenUpDoNotOutvoteItsSuccessor() {
+    assertTwoDisksThatWereGivenUpWait(Duration.ofMinutes(1));
+  }
+
+  @Test
+  @ExpectedToFail("only the wall clock orders a history that nobody remembers")
+  void norIfTheWallClockWasSetBackBetweenThem() {
+    assertTwoDisksThatWereGivenUpWait(Duration.ofHours(-1));
+  }
+
+  @Test
+  void norIfTheDisksThatWereLeftKeptTheirRosters() {
+    found(3);
+    List<Disk> copies = disks();
+    List<Disk> givenUp = goOnAndGiveUp(Duration.ofMinutes(1));
+    restartOn(copies);
+    node(2).lead();
+
+    assertThat(givenUp).allMatch(disk -> !disk.last().reaches(acknowledged));
+  }
+
+  @Test
+  void norIsOneOfThemTheLongestLogOnceTheRostersAreDeleted() {
+    Disk givenUp = goOnFromACopy(Duration.ofMinutes(1)).getFirst();
+    node(0).disk = givenUp;
+    node(1).wipe();
+    restartOn(nodes.stream().map(AdmissionTest::withoutRoster).toList());
+
+    assertThat(node(2).admission.mayStand()).isTrue();
+    assertThat(nodes).noneMatch(node -> node.admission.mayVoteFor(givenUp.last()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void oneOfThemYieldsWhicheverLineageIsHigher(int distance) {
+    Disk givenUp = goOnFromACopy(Duration.ofMinutes(1)).getFirst();
+    Roster.Image old = givenUp.roster();
+    Roster.Image cousin =
+        new Roster.Image(
+            old.node(),
+            old.address(),
+            node(2).roster.lineage() + distance,
+            old.disk(),
+            old.boots(),
+            old.founders(),
+            old.peers());
+    node(0).disk = new Disk(cousin, givenUp.term(), givenUp.last());
+    node(0).start();
+    settle();
+
+    assertThat(node(0).startedOverIn).isEqualTo(node(2).roster.lineage());
+  }
+
+  private void assertTwoDisksThatWereGivenUpWait(Duration wallStep) {
+    List<Disk> givenUp = goOnFromACopy(wallStep);
+    for (int i = 0; i < 2; i++) {
+      node(i).disk = givenUp.get(i);
+      node(i).start();
+    }
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(followers()).as("the followers").containsExactly(node(2));
+    assertThat(node(0).admission.obstacle()).contains("was acknowledged");
+  }
+
+  /** Steps 2 and 3 of "Lost disks", with only an old copy left. Returns the lost disks. */
+  private List<Disk> goOnFromACopy(Duration wallStep) {
+    found(3);
+    Disk copy = node(2).disk;
+    List<Disk> givenUp = goOnAndGiveUp(wallStep);
+    foundAgainFrom(copy);
+    return givenUp;
+  }
+
+  /** Power cuts raise the group's term, and then the witnesses forget it. Returns its disks. */
+  private List<Disk> goOnAndGiveUp(Duration wallStep) {
+    for (int cuts = 0; cuts < 3; cuts++) {
+      restartOn(disks());
+      node(0).lead();
+    }
+    acknowledged = LogPosition.START;
+    promisedTerm = 0;
+    process.clock().stepWall(wallStep);
+    return disks();
+  }
+
+  private List<Disk> disks() {
+    return nodes.stream().map(node -> node.disk).toList();
+  }
+
+  private void restartOn(List<Disk> disks) {
+    nodes.forEach(Node::kill);
+    for (int i = 0; i < disks.size(); i++) {
+      node(i).disk = disks.get(i);
+    }
+    nodes.forEach(Node::start);
+    world.runFor(Duration.ofSeconds(10));
+  }
+
+  private static Disk withoutRoster(Node node) {
+    return new Disk(Roster.Image.blank(node.member), node.disk.term(), node.disk.last());
+  }
+
   /** Step 2 of "Lost disks", after two disks were lost. Returns the first of those. */
   private Disk foundAgainFromTheLastDisk() {
     found(3);
     Disk lost = node(0).disk;
-    Disk left = node(2).disk;
+    foundAgainFrom(node(2).disk);
+    return lost;
+  }
+
+  private void foundAgainFrom(Disk left) {
     nodes.forEach(Node::kill);
     nodes.forEach(Node::wipe);
     node(2).formerLineage = left.roster().lineage();
@@ -312,7 +422,6 @@ class AdmissionTest {
     world.runFor(Duration.ofSeconds(10));
     assertThat(followers()).hasSize(3);
     node(2).lead();
-    return lost;
   }
 
   @Test
