@@ -82,3 +82,17 @@ The same again, against 5a8feccf. A call from outside the client's loop now prob
 | Move p99, ms | 16.9; 21.6; 18.9 | 28.3; 30.2; 23.8 |
 
 By the medians, a core serves 7% fewer queries, a query takes 19% longer and its p99 2.3 times as long, a write 20% and a move 8.6 ms longer, and storage takes 28% more CPU. This is the worst set so far, and the manual gives it.
+
+Through the gateway, with `--interface gateway --rate 4000`, only moves and storage's CPU are worse in every run:
+
+| | 7c8a25b4 | 5a8feccf |
+|---|---|---|
+| Queries/s per core, at that rate | 2,070; 2,220; 2,350 | 2,360; 2,270; 2,180 |
+| Query p50, ms | 0.587; 0.523; 0.487 | 0.467; 0.491; 0.519 |
+| Query p99, ms | 3.73; 3.04; 1.78 | 1.98; 2.45; 2.85 |
+| Write p50, ms | 3.25; 3.04; 2.66 | 2.90; 3.10; 3.10 |
+| Write p99, ms | 8.83; 7.30; 5.98 | 7.30; 7.30; 7.65 |
+| Storage's cores | 1.49; 1.52; 1.35 | 1.65; 1.63; 1.65 |
+| Move p50, ms | 9.22; 8.32; 7.71 | 12.8; 14.0; 13.8 |
+
+That load has no transactions and no new connections, which is where the gateway's fixes cost most.
