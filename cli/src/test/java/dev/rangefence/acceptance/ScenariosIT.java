@@ -51,9 +51,14 @@ class ScenariosIT {
   private static final List<String> LONGEST = List.of("traps", "chaos", "rebalance", "operators");
   private static final List<String> ON_POSTGRES =
       List.of("stalled-write", "churn", "guard-loss", "controller-outage");
-  private static final ExecutorService RUNS =
-      Executors.newFixedThreadPool(
-          Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SCENARIO));
+  private static final int SHARES =
+      Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SCENARIO);
+  private static final ExecutorService RUNS = Executors.newFixedThreadPool(SHARES);
+
+  /** Each uses more than one share of the cores, so it takes two, and starves no neighbour. */
+  private static final Set<String> FLOODS = Set.of("overload", "surplus");
+
+  private static final Semaphore FREE_SHARES = new Semaphore(SHARES, true);
 
   private static final Semaphore TURN_TO_START = new Semaphore(1, true);
 
@@ -135,6 +140,18 @@ class ScenariosIT {
     return Cli.rangefence().under("taskset", "--cpu-list", cores);
   }
 
+  private static Cli.Result runInTurn(Cli cli, List<Object> words, int shares) {
+    FREE_SHARES.acquireUninterruptibly(shares);
+    try {
+      TURN_TO_START.acquireUninterruptibly();
+      CompletableFuture.delayedExecutor(BETWEEN_STARTS.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(TURN_TO_START::release);
+      return cli.run(words.toArray());
+    } finally {
+      FREE_SHARES.release(shares);
+    }
+  }
+
   /** Returns the lines of its report. */
   private static List<JsonNode> verify(Cli cli, String title, String name, String... flags) {
     Path out = Cli.CHECKOUT.resolve("cli/target/scenarios").resolve(title);
@@ -142,10 +159,7 @@ class ScenariosIT {
         new ArrayList<>(List.of("verify", name, "--short", "--seed", 1, "--json", "--out", out));
     words.addAll(List.of(flags));
 
-    TURN_TO_START.acquireUninterruptibly();
-    CompletableFuture.delayedExecutor(BETWEEN_STARTS.toMillis(), TimeUnit.MILLISECONDS)
-        .execute(TURN_TO_START::release);
-    Cli.Result result = cli.run(words.toArray());
+    Cli.Result result = runInTurn(cli, words, FLOODS.contains(name) ? Math.min(2, SHARES) : 1);
     assertThat(result.bytes()).as(result.err()).isNotEmpty();
     JsonNode report = result.json();
 
