@@ -55,8 +55,8 @@ class ScenariosIT {
       Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SCENARIO);
   private static final ExecutorService RUNS = Executors.newFixedThreadPool(SHARES);
 
-  /** Each uses more than one share of the cores, so it takes two, and starves no neighbour. */
-  private static final Set<String> FLOODS = Set.of("overload", "surplus");
+  /** It uses more than one share of the cores, so it takes two, and leaves others theirs. */
+  private static final String FLOOD = "surplus";
 
   private static final Semaphore FREE_SHARES = new Semaphore(SHARES, true);
 
@@ -159,7 +159,7 @@ class ScenariosIT {
         new ArrayList<>(List.of("verify", name, "--short", "--seed", 1, "--json", "--out", out));
     words.addAll(List.of(flags));
 
-    Cli.Result result = runInTurn(cli, words, FLOODS.contains(name) ? Math.min(2, SHARES) : 1);
+    Cli.Result result = runInTurn(cli, words, FLOOD.equals(name) ? Math.min(2, SHARES) : 1);
     assertThat(result.bytes()).as(result.err()).isNotEmpty();
     JsonNode report = result.json();
 
