@@ -17,7 +17,7 @@
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-client</artifactId>
-      <version>0.3.2</version>
+      <version>0.4.0</version>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>
