@@ -83,7 +83,7 @@ class ArchitectureTest {
   /** The classes of those modules whose job is the real world: wiring, disks, memory, bugs. */
   private static final Pattern WIRING =
       Pattern.compile(
-          ".*\\.(\\w+Node|ClientBuilder|Blocking|Invariant|NativeBlock|engine\\.Rocks\\w+)(\\$.*)?");
+          ".*\\.(\\w+Node|ClientBuilder|Blocking|SpareThreads|Invariant|NativeBlock|engine\\.Rocks\\w+)(\\$.*)?");
 
   private static final Pattern REAL_WORLD =
       Pattern.compile(

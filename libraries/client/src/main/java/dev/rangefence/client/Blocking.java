@@ -1,12 +1,11 @@
 package dev.rangefence.client;
 
+import dev.rangefence.client.operations.Failure;
+import dev.rangefence.client.operations.Ticker;
 import dev.rangefence.core.Version;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
@@ -18,16 +17,6 @@ import java.util.function.BiFunction;
 final class Blocking {
   /** The loop's verdict is worth this wait: it has the cause, and knows whether a write left. */
   private static final long GRACE_NANOS = 5 * Ticker.TICK_NANOS;
-
-  /** Each task gets a thread at once, or its sender an error. An idle thread ends in a second. */
-  static final Executor SPARE_THREADS =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          1,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          Blocking::spareThread);
 
   private Blocking() {}
 
@@ -94,20 +83,6 @@ final class Blocking {
         return future.get();
       }
     }
-  }
-
-  static void pause(long millis) {
-    try {
-      Thread.sleep(millis);
-    } catch (InterruptedException expected) {
-      // The pause is only shorter. The thread is one of SPARE_THREADS, which nobody may stop.
-    }
-  }
-
-  private static Thread spareThread(Runnable work) {
-    Thread thread = new Thread(null, work, "rangefence-watchdog", 0, false);
-    thread.setDaemon(true);
-    return thread;
   }
 
   /** The real time for which a caller's thread has been waiting. */

@@ -17,7 +17,8 @@ public final class LentValue {
     this.view = view;
   }
 
-  static void lend(ValueReader reader, int index, long version, ByteBuffer view) {
+  /** Shows {@code view} to {@code reader} for the length of one call, as a client does. */
+  public static void lend(ValueReader reader, int index, long version, ByteBuffer view) {
     LentValue value = new LentValue(view);
     try {
       reader.foundInPlace(index, new Version(version), value);

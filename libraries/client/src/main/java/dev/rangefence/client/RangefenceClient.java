@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import dev.rangefence.client.reads.InPlaceReads;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;

@@ -1,5 +1,23 @@
 package dev.rangefence.client;
 
+import dev.rangefence.client.copies.CopyTable;
+import dev.rangefence.client.copies.Lookups;
+import dev.rangefence.client.operations.Counters;
+import dev.rangefence.client.operations.Failure;
+import dev.rangefence.client.operations.OpenOperations;
+import dev.rangefence.client.operations.Operation;
+import dev.rangefence.client.operations.Retries;
+import dev.rangefence.client.operations.Ticker;
+import dev.rangefence.client.reads.InPlaceReads;
+import dev.rangefence.client.reads.PendingScan;
+import dev.rangefence.client.reads.Query;
+import dev.rangefence.client.reads.ReadSet;
+import dev.rangefence.client.reads.Reads;
+import dev.rangefence.client.routing.Detours;
+import dev.rangefence.client.routing.Router;
+import dev.rangefence.client.writes.AbandonedWrites;
+import dev.rangefence.client.writes.Closing;
+import dev.rangefence.client.writes.PendingWrite;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
@@ -308,7 +326,7 @@ final class RoutingClient implements RangefenceClient {
     Operation<Boolean> mapKnown =
         new Operation<>(after(clock.nanos(), readTimeout()), Operation.BASE_WEIGHT_BYTES) {
           @Override
-          void start() {
+          public void start() {
             if (router.knowsServers()) {
               finish(true);
             } else if (!done()) {

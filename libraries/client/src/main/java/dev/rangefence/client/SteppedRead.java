@@ -1,5 +1,11 @@
 package dev.rangefence.client;
 
+import dev.rangefence.client.operations.Failure;
+import dev.rangefence.client.operations.Operation;
+import dev.rangefence.client.reads.PauseRequests;
+import dev.rangefence.client.reads.Query;
+import dev.rangefence.client.reads.ReadSet;
+import dev.rangefence.client.reads.Reads;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Limits;
@@ -54,7 +60,7 @@ final class SteppedRead<T extends @Nullable Object> {
     this.backstop =
         new Operation<>(deadlineNanos + GRACE_NANOS, 1) {
           @Override
-          void start() {}
+          public void start() {}
         };
     this.outcome = backstop.future.completedBy(reads.loop());
     this.deadlineNanos = deadlineNanos;

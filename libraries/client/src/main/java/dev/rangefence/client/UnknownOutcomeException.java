@@ -7,7 +7,8 @@ package dev.rangefence.client;
 public final class UnknownOutcomeException extends WriteException {
   private final Reason reason;
 
-  UnknownOutcomeException(Reason reason, String detail) {
+  /** Takes why the outcome is not known, as a kind and in words. */
+  public UnknownOutcomeException(Reason reason, String detail) {
     super("the write may or may not be applied: " + detail);
     this.reason = reason;
   }

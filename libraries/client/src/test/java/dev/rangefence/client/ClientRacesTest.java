@@ -2,6 +2,16 @@ package dev.rangefence.client;
 
 import static dev.rangefence.testkit.Races.require;
 
+import dev.rangefence.client.copies.Copy;
+import dev.rangefence.client.copies.CopyShard;
+import dev.rangefence.client.copies.CopyTable;
+import dev.rangefence.client.copies.LeaseTerm;
+import dev.rangefence.client.copies.LeaseTerms;
+import dev.rangefence.client.copies.Lookups;
+import dev.rangefence.client.copies.Source;
+import dev.rangefence.client.operations.OpenOperations;
+import dev.rangefence.client.operations.Operation;
+import dev.rangefence.client.operations.Ticker;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.map.RangeMap;
@@ -110,7 +120,7 @@ final class ClientRacesTest {
     }
 
     @Override
-    void start() {
+    public void start() {
       starts++;
     }
   }

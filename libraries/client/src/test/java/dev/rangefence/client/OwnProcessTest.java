@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.operations.Failure;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.io.IOException;
@@ -42,7 +43,7 @@ class OwnProcessTest {
                 .filter(line -> line.contains("Initializing 'dev/"))
                 .toList()
                 .toString())
-        .contains("protocol/Transaction'", "protocol/AnswerBatch'", "client/PendingWrite$1'");
+        .contains("protocol/Transaction'", "protocol/AnswerBatch'", "writes/PendingWrite$1'");
   }
 
   @Test

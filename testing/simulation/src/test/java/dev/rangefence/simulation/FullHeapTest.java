@@ -41,7 +41,7 @@ class FullHeapTest {
   void eachAllocationFailsInTurn(FullHeapStory.Shortage shortage) {
     Mutant client =
         Mutant.everywhere(
-            "client.Query",
+            "client.reads.Query",
             name ->
                 name.startsWith("dev.rangefence.client.")
                     || name.startsWith("dev.rangefence.protocol."),
@@ -57,9 +57,9 @@ class FullHeapTest {
   void aValueThatIsLeftInItsFrameShowsOtherBytes() {
     Mutant client =
         Mutant.everywhere(
-            "client.Query",
+            "client.reads.Query",
             Set.of(
-                    "dev.rangefence.client.Query",
+                    "dev.rangefence.client.reads.Query",
                     "dev.rangefence.protocol.LentBytes",
                     "dev.rangefence.protocol.AnswerBatch")
                 ::contains,

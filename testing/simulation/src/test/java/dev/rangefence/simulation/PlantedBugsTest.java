@@ -177,12 +177,12 @@ class PlantedBugsTest {
 
   @Test
   void withReadLeasesThatNeverEndAClientReadsAStaleCopy() {
-    assertCaught("HISTORY", new Mutant("client.LeaseTerm", "covers", Mutant::returnTrue));
+    assertCaught("HISTORY", new Mutant("client.copies.LeaseTerm", "covers", Mutant::returnTrue));
   }
 
   @Test
   void withYoungAnswersNotConfirmedAReadIsTorn() {
-    Mutant mutant = new Mutant("client.Spans", "needsConfirming", Mutant::returnFalse);
+    Mutant mutant = new Mutant("client.reads.Spans", "needsConfirming", Mutant::returnFalse);
     assertCaught("ONE_INSTANT", mutant);
     assertCaught("HISTORY: no read or batch is torn", mutant);
   }

@@ -42,7 +42,8 @@ public class SharedCopiesTest {
   @Test
   void withTheHoldersLeaseCheckedAgainstAnOldClockTheCopyIsStale() {
     Mutant mutant =
-        Mutant.replacingCalls("client.Lookups", "find", "find", SharedCopiesTest::findAMinuteAgo);
+        Mutant.replacingCalls(
+            "client.copies.Lookups", "find", "find", SharedCopiesTest::findAMinuteAgo);
 
     assertThat(mutant.failureOf(SharedCopiesTest.class)).isEqualTo(STALE);
   }
@@ -53,7 +54,7 @@ public class SharedCopiesTest {
         .lsub()
         .lconst_0()
         .invokevirtual(
-            ClassDesc.of("dev.rangefence.client.Lookups"),
+            ClassDesc.of("dev.rangefence.client.copies.Lookups"),
             "find",
             MethodTypeDesc.ofDescriptor("(ILdev/rangefence/core/Key;JJ)Z"));
   }

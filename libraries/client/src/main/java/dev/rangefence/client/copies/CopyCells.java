@@ -1,0 +1,222 @@
+package dev.rangefence.client.copies;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Raw;
+import dev.rangefence.protocol.LentBytes;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Copies, side by side in one array. A <em>cell</em> has a header, the key, and the value if that
+ * is small. Cells are reused, so the collector never has a copy to trace or to move.
+ *
+ * <p>The array does not grow. When it is full, or has too many gaps, {@link CopyShard} moves the
+ * cells to another.
+ */
+final class CopyCells {
+  /** A larger value has an array of its own, which readers share, as copying it would cost more. */
+  static final int MAX_SMALL_BYTES = 1024;
+
+  /** Cells are placed and measured in these. */
+  static final int WORD_BYTES = 8;
+
+  /** The processor fetches the rest of a longer cell by itself, once it is being read. */
+  static final int MAX_LINES = 5;
+
+  /** No cell begins here. */
+  static final int NONE = 0;
+
+  private static final int VERSION = 0;
+  private static final int SINCE = 8;
+  private static final int TERM = 16;
+  private static final int CONFIRMED_AT = 24;
+  private static final int KEY_LENGTH = 28;
+  private static final int VALUE_LENGTH = 30;
+  private static final int READS_PER_VERSION = 32;
+  private static final int KEY = 33;
+
+  /** In place of the length of a value that is not in its cell. */
+  private static final short LARGE = -1;
+
+  private static final float STEPS_PER_READ = 4;
+
+  /** A larger gap is left by a long key alone. It waits for the next move. */
+  private static final int MAX_REUSED_WORDS = (MAX_SMALL_BYTES + 256) / WORD_BYTES;
+
+  private static final int LINE_BYTES = 64;
+  private static final int LINE_WORDS = LINE_BYTES / WORD_BYTES;
+
+  private final byte[] bytes;
+  private final ByteBuffer numbers;
+
+  /** By size in words, the first gap. Each gap names the next. */
+  private final int[] gaps = new int[MAX_REUSED_WORDS + 1];
+
+  private int end = NONE + 1;
+  private int usedWords;
+
+  CopyCells(int words) {
+    bytes = new byte[(end + words) * WORD_BYTES];
+    numbers = ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder());
+  }
+
+  static int wordsFor(int keyBytes, int valueBytes) {
+    int inCell = valueBytes <= MAX_SMALL_BYTES ? valueBytes : 0;
+    return (KEY + keyBytes + inCell + WORD_BYTES - 1) / WORD_BYTES;
+  }
+
+  int capacityWords() {
+    return bytes.length / WORD_BYTES - 1;
+  }
+
+  int usedWords() {
+    return usedWords;
+  }
+
+  boolean hasRoom(int words) {
+    return hasGap(words) || end + words <= bytes.length / WORD_BYTES;
+  }
+
+  private boolean hasGap(int words) {
+    return words <= MAX_REUSED_WORDS && gaps[words] != NONE;
+  }
+
+  private int take(int words) {
+    usedWords += words;
+    if (hasGap(words)) {
+      int cell = gaps[words];
+      gaps[words] = numbers.getInt(cell * WORD_BYTES);
+      return cell;
+    }
+    end += words;
+    return end - words;
+  }
+
+  /** Makes a cell with no lease, if it {@link #hasRoom}. */
+  int add(Key key, long version, Payload value) {
+    boolean small = value.length() <= MAX_SMALL_BYTES;
+    int cell = take(wordsFor(key.length(), value.length()));
+    int at = cell * WORD_BYTES;
+    Arrays.fill(bytes, at, at + KEY, (byte) 0);
+    numbers.putLong(at + VERSION, version);
+    numbers.putShort(at + KEY_LENGTH, (short) key.length());
+    numbers.putShort(at + VALUE_LENGTH, small ? (short) value.length() : LARGE);
+    System.arraycopy(Raw.array(key), 0, bytes, at + KEY, key.length());
+    if (small && value instanceof LentBytes lent) {
+      lent.view().get(bytes, at + KEY + key.length(), value.length());
+    } else if (small) {
+      System.arraycopy(Raw.array((Bytes) value), 0, bytes, at + KEY + key.length(), value.length());
+    }
+    return cell;
+  }
+
+  /** Copies a cell of another array, and returns its place here. */
+  int add(CopyCells from, int cell) {
+    int words = from.words(cell);
+    int to = take(words);
+    System.arraycopy(from.bytes, cell * WORD_BYTES, bytes, to * WORD_BYTES, words * WORD_BYTES);
+    return to;
+  }
+
+  void remove(int cell) {
+    int words = words(cell);
+    usedWords -= words;
+    if (words <= MAX_REUSED_WORDS) {
+      numbers.putInt(cell * WORD_BYTES, gaps[words]);
+      gaps[words] = cell;
+    }
+  }
+
+  private int words(int cell) {
+    return wordsFor(keyLength(cell), Math.max(0, valueLength(cell)));
+  }
+
+  int keyLength(int cell) {
+    return numbers.getShort(cell * WORD_BYTES + KEY_LENGTH);
+  }
+
+  /** Negative if the value is not in the cell. */
+  int valueLength(int cell) {
+    return numbers.getShort(cell * WORD_BYTES + VALUE_LENGTH);
+  }
+
+  boolean isOf(int cell, Key key) {
+    byte[] name = Raw.array(key);
+    int at = cell * WORD_BYTES + KEY;
+    return keyLength(cell) == name.length
+        && Arrays.equals(bytes, at, at + name.length, name, 0, name.length);
+  }
+
+  /**
+   * Lists a word in each of the first cache lines of a copy of about this size, and returns how
+   * many. It writes {@link #MAX_LINES}, which is quicker than deciding.
+   */
+  static int listLines(int cell, int sizeBytes, int[] into, int at) {
+    int words =
+        sizeBytes > MAX_SMALL_BYTES + 4 * LINE_BYTES ? LINE_WORDS : sizeBytes / (WORD_BYTES + 1);
+    for (int line = 0; line < MAX_LINES; line++) {
+      into[at + line] = cell + Math.min(words, line * LINE_WORDS);
+    }
+    return Math.min(MAX_LINES, (words + 2 * LINE_WORDS - 1) / LINE_WORDS);
+  }
+
+  /** Loads a word, which need not be in any cell by now. */
+  int touch(int word) {
+    int at = word * WORD_BYTES;
+    return at < bytes.length ? bytes[at] : 0;
+  }
+
+  /** Fills in all but a large value, and says whether that was all. */
+  boolean read(int cell, Copy into) {
+    int at = cell * WORD_BYTES;
+    int length = valueLength(cell);
+    into.encodedVersion = numbers.getLong(at + VERSION);
+    into.version = Math.max(0, into.encodedVersion);
+    into.sinceNanos = numbers.getLong(at + SINCE);
+    into.borrow(bytes, at + KEY + keyLength(cell), Math.max(0, length));
+    return length >= 0;
+  }
+
+  long version(int cell) {
+    return Math.max(0, numbers.getLong(cell * WORD_BYTES + VERSION));
+  }
+
+  void setAbsence(int cell, long encodedVersion) {
+    numbers.putLong(cell * WORD_BYTES + VERSION, encodedVersion);
+  }
+
+  void setSince(int cell, long nanos) {
+    numbers.putLong(cell * WORD_BYTES + SINCE, nanos);
+  }
+
+  /** Its number in {@link LeaseTerms}. None unless the owner has leased this very version. */
+  long term(int cell) {
+    return numbers.getLong(cell * WORD_BYTES + TERM);
+  }
+
+  void setTerm(int cell, long number) {
+    numbers.putLong(cell * WORD_BYTES + TERM, number);
+  }
+
+  /** How many connections had opened when a server last gave or confirmed this value. */
+  int confirmedAt(int cell) {
+    return numbers.getInt(cell * WORD_BYTES + CONFIRMED_AT);
+  }
+
+  void confirm(int cell, int opened) {
+    numbers.putInt(cell * WORD_BYTES + CONFIRMED_AT, Math.max(confirmedAt(cell), opened));
+  }
+
+  /** A moving mean over the key's earlier versions. */
+  float readsPerVersion(int cell) {
+    return Byte.toUnsignedInt(bytes[cell * WORD_BYTES + READS_PER_VERSION]) / STEPS_PER_READ;
+  }
+
+  void setReadsPerVersion(int cell, float reads) {
+    bytes[cell * WORD_BYTES + READS_PER_VERSION] =
+        (byte) Math.min(0xff, Math.round(reads * STEPS_PER_READ));
+  }
+}

@@ -1,0 +1,251 @@
+package dev.rangefence.client.copies;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Payload;
+import java.util.concurrent.locks.StampedLock;
+
+/**
+ * The copies of some of the keys: few enough that moving them all to new arrays is no stall.
+ *
+ * <p>The loop alone changes it, under the write lock. Any thread may {@link #findLeased}, which
+ * never waits: it reads whatever is there, and believes it only if the lock was not taken
+ * meanwhile. Otherwise it finds nothing, which is always safe.
+ */
+public final class CopyShard {
+  /** The gaps among the cells stay below this share of them, and each copy is charged for that. */
+  private static final int GAP_SHARE = 8;
+
+  /** The header of a large value's array, and its {@link Bytes}. */
+  private static final int LARGE_OVERHEAD_BYTES = 40;
+
+  private static final int SPARE_WORDS = 256;
+  private static final int SPARE_SLOTS = 8;
+  private static final float MIN_LOAD = 0.3f;
+  private static final float NEW_LOAD = 0.55f;
+  private static final float MAX_LOAD = 0.7f;
+  private static final int ATTEMPTS = 2;
+
+  private final StampedLock lock = new StampedLock();
+  private final LeaseTerms terms;
+  private CopySlots slots = new CopySlots(SPARE_SLOTS);
+  private CopyCells cells = new CopyCells(0);
+  private int size;
+
+  public CopyShard(LeaseTerms terms) {
+    this.terms = terms;
+  }
+
+  /** What a copy takes, apart from its slot. */
+  static int sizeBytes(int keyBytes, int valueBytes) {
+    int cellBytes = CopyCells.wordsFor(keyBytes, valueBytes) * CopyCells.WORD_BYTES;
+    boolean small = valueBytes <= CopyCells.MAX_SMALL_BYTES;
+    return cellBytes + cellBytes / GAP_SHARE + (small ? 0 : LARGE_OVERHEAD_BYTES + valueBytes);
+  }
+
+  int sizeBytes(int slot) {
+    Payload large = slots.largeValue(slot);
+    int cell = slots.cell(slot);
+    return sizeBytes(
+        cells.keyLength(cell), large == null ? cells.valueLength(cell) : arrayBytes(large));
+  }
+
+  private static int arrayBytes(Payload value) {
+    return value instanceof ReusableValue reusable ? reusable.array.length : value.length();
+  }
+
+  /** Good until the loop's next change. Another thread may only guess by them. */
+  CopySlots slots() {
+    return slots;
+  }
+
+  /** Likewise. What a leased hit reads is changed only from here. */
+  CopyCells cells() {
+    return cells;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** For the loop. */
+  int find(Key key) {
+    return find(slots, cells, key);
+  }
+
+  private static int find(CopySlots slots, CopyCells cells, Key key) {
+    int hash = key.hashCode();
+    int slot = slots.seek(hash, slots.home(hash));
+    while (slot != CopySlots.NONE && !cells.isOf(slots.cell(slot), key)) {
+      slot = slots.seek(hash, slots.next(slot));
+    }
+    return slot;
+  }
+
+  /** For the loop. */
+  void read(int slot, Copy into) {
+    read(slots, cells, slot, into);
+  }
+
+  private static void read(CopySlots slots, CopyCells cells, int slot, Copy into) {
+    Payload large = cells.read(slots.cell(slot), into) ? null : slots.largeValue(slot);
+    if (large != null) {
+      into.hold(large);
+    }
+  }
+
+  /**
+   * Fills in the key's copy and counts the read, if it has a lease that covers these clocks.
+   *
+   * @param onLoop whether a small value may be lent
+   * @param unit what the read counts for, which may be 0
+   */
+  public boolean findLeased(
+      Key key, int guess, long nowNanos, long nowMillis, boolean onLoop, float unit, Copy into) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      long stamp = lock.tryOptimisticRead();
+      CopySlots seenSlots = slots;
+      CopyCells seenCells = cells;
+      try {
+        boolean guessed =
+            guess < seenSlots.capacity()
+                && !seenSlots.isEmpty(guess)
+                && seenCells.isOf(seenSlots.cell(guess), key);
+        int slot = guessed ? guess : find(seenSlots, seenCells, key);
+        if (slot == CopySlots.NONE) {
+          return false;
+        }
+        LeaseTerm term = terms.get(seenCells.term(seenSlots.cell(slot)));
+        if (term == null || !term.covers(nowNanos, nowMillis)) {
+          return false;
+        }
+        read(seenSlots, seenCells, slot, into);
+        if (!onLoop) {
+          into.keep();
+        }
+        if (lock.validate(stamp)) {
+          if (unit > 0) {
+            term.markUsed();
+            seenSlots.countRead(slot, unit);
+          }
+          return true;
+        }
+      } catch (IndexOutOfBoundsException torn) {
+        if (lock.validate(stamp)) {
+          throw torn;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Takes the lease off every copy with this hash, and returns how many had one. */
+  int endLeases(int hash) {
+    int ended = 0;
+    for (int slot = slots.seek(hash, slots.home(hash));
+        slot != CopySlots.NONE;
+        slot = slots.seek(hash, slots.next(slot))) {
+      if (cells.term(slots.cell(slot)) != LeaseTerms.NONE) {
+        long stamp = lock.writeLock();
+        cells.setTerm(slots.cell(slot), LeaseTerms.NONE);
+        lock.unlockWrite(stamp);
+        ended++;
+      }
+    }
+    return ended;
+  }
+
+  public void lease(int slot, LeaseTerm term, long encodedVersion, long arrivedNanos) {
+    int cell = slots.cell(slot);
+    long number = terms.numberOf(term);
+    long stamp = lock.writeLock();
+    if (cells.version(cell) == 0) {
+      cells.setSince(cell, arrivedNanos);
+      cells.setAbsence(cell, encodedVersion);
+    }
+    cells.setTerm(cell, number);
+    lock.unlockWrite(stamp);
+  }
+
+  /** False only if the keys were chosen to collide. */
+  boolean hasPlaceFor(int hash) {
+    return slots.distance(slots.home(hash), slots.vacancy(hash)) < CopySlots.MAX_PROBES
+        && cells.usedWords() < CopySlots.MAX_CELL / 4 * 3;
+  }
+
+  /**
+   * Takes a key that has no copy, if it {@link #hasPlaceFor} it, and returns its slot. A large
+   * value must be on the heap.
+   */
+  public int add(Key key, long version, Payload value, long sinceNanos) {
+    int words = CopyCells.wordsFor(key.length(), value.length());
+    Payload large = value.length() > CopyCells.MAX_SMALL_BYTES ? value : null;
+    long stamp = lock.writeLock();
+    try {
+      if (size + 1 > MAX_LOAD * slots.capacity()) {
+        moveSlots();
+      }
+      if (!cells.hasRoom(words)) {
+        moveCells(words);
+      }
+      int cell = cells.add(key, version, value);
+      cells.setSince(cell, sinceNanos);
+      int slot = slots.vacancy(key.hashCode());
+      slots.fill(slot, key.hashCode(), cell, sizeBytes(key.length(), value.length()), large);
+      size++;
+      return slot;
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  public void remove(int slot) {
+    long stamp = lock.writeLock();
+    try {
+      cells.remove(slots.cell(slot));
+      slots.remove(slot);
+      size--;
+      if (size + SPARE_SLOTS < MIN_LOAD * slots.capacity()) {
+        moveSlots();
+      }
+      int usedWords = cells.usedWords();
+      if (cells.capacityWords() - usedWords > usedWords / GAP_SHARE + 4 * SPARE_WORDS) {
+        moveCells(0);
+      }
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  void clear() {
+    long stamp = lock.writeLock();
+    try {
+      size = 0;
+      slots = new CopySlots(SPARE_SLOTS);
+      cells = new CopyCells(0);
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  private void moveSlots() {
+    CopySlots next = new CopySlots((int) (size / NEW_LOAD) + SPARE_SLOTS);
+    for (int slot = 0; slot < slots.capacity(); slot++) {
+      if (!slots.isEmpty(slot)) {
+        next.copy(slots, slot, next.vacancy(slots.hash(slot)));
+      }
+    }
+    slots = next;
+  }
+
+  private void moveCells(int moreWords) {
+    int words = cells.usedWords() + moreWords;
+    CopyCells next = new CopyCells(words + words / (2 * GAP_SHARE) + SPARE_WORDS);
+    for (int slot = 0; slot < slots.capacity(); slot++) {
+      if (!slots.isEmpty(slot)) {
+        slots.moveCell(slot, next.add(cells, slots.cell(slot)));
+      }
+    }
+    cells = next;
+  }
+}

@@ -1,0 +1,492 @@
+package dev.rangefence.client.copies;
+
+import dev.rangefence.client.Copies;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Payload;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's copies, within a memory limit. The loop changes it; any thread reads leased copies.
+ *
+ * <p>A copy with no lease is only a hint, which a server must confirm by its version. Dropping a
+ * copy or its lease is always safe, so nothing here but {@link #findLeased} and {@link #recall}
+ * bears on freshness. A key gets in only by being worth more than the copies that it pushes out,
+ * and where copies leave before their reads have repaid them, only by having been read more often
+ * too.
+ */
+public final class CopyTable {
+  /** A shard's share of the limit is at most this. */
+  private static final int SHARD_BYTES = 4 << 20;
+
+  private static final int MAX_SHARDS = 1 << (Integer.SIZE - CopySlots.CELL_BITS);
+
+  /** Only a table of very small values gets near this share for its sketch. */
+  private static final int MAX_SKETCH_SHARE = 8;
+
+  private static final int COPIES_PER_SAMPLE = 16;
+
+  /**
+   * One in so many keys below the bar is still compared with the copies. That samples them, and
+   * lowers the bar if weaker ones have appeared.
+   */
+  private static final int CANDIDATES_PER_LOOK = 128;
+
+  /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
+  private static final float MARGIN = 1.25f;
+
+  /** So many of a key's earlier reads may be luck, or another key's in the sketch. */
+  private static final float CHANCE_READS = 1;
+
+  /** A lease costs a recall at each change, which is worth about this many requests saved. */
+  private static final float READS_TO_REPAY_A_RECALL = 4;
+
+  /** The same price while recalls cost more than leases save: see {@link LeaseAccount}. */
+  private static final float READS_TO_REPAY_A_RECALL_ALONE = 16;
+
+  /** The cost of asking for a key, in bytes that could be sent for as much CPU. */
+  private static final int REQUEST_COST_BYTES = 2048;
+
+  /** In the same unit: the cost of choosing, filing, leasing and later dropping a copy. */
+  private static final int ADMISSION_COST_BYTES = 6144;
+
+  /** A copy's share of the slots, of which some are empty. */
+  private static final int SLOTS_BYTES = CopySlots.SLOT_BYTES * 8 / 5;
+
+  private static final float MIN_READS_STEP = 0.05f;
+  private static final float MAX_MIN_READS = 4;
+  private static final float MAX_GAIN = 8;
+
+  /**
+   * The reads that a key needs to get in keep falling by this factor. A few keys are then always
+   * admitted, and show whether copies have begun to pay again.
+   */
+  private static final float MIN_READS_DECAY = 0.99f;
+
+  private final boolean revalidates;
+  private final boolean leases;
+  private final long limitBytes;
+  private final Popularity popularity;
+  private final CopyShard[] shards;
+  private final SpareArrays spares;
+  private final LeaseAccount leaseAccount = new LeaseAccount();
+
+  /** Picks copies to compare. It needs no secrecy, and a fixed seed makes runs repeatable. */
+  private final SplittableRandom sampler = new SplittableRandom(0);
+
+  /** Where the least worth keeping of the copies sampled since the last eviction was. */
+  private @Nullable CopyShard weakestShard;
+
+  private int weakestSlot;
+
+  /** What the weakest was last worth, in reads. */
+  private float bar;
+
+  /** The earlier reads that a key needs. It rises while copies leave that have not paid. */
+  private float minReads;
+
+  private int candidates;
+
+  /** The slots of all shards, which count against the limit as the sketch does. */
+  private long slotsBytes;
+
+  private final AtomicInteger timesCleared = new AtomicInteger();
+  private volatile int size;
+  private volatile long usedBytes;
+
+  public CopyTable(Copies kinds, long memoryBytes) {
+    this.limitBytes = kinds == Copies.NONE ? 0 : memoryBytes;
+    this.revalidates = kinds == Copies.REVALIDATE || kinds == Copies.BOTH;
+    this.leases = kinds == Copies.LEASE || kinds == Copies.BOTH;
+    this.popularity = new Popularity(limitBytes / MAX_SKETCH_SHARE);
+    this.spares = new SpareArrays(limitBytes);
+    long needed = Math.min(MAX_SHARDS, 1 + (limitBytes - 1) / SHARD_BYTES);
+    this.shards = new CopyShard[Integer.highestOneBit(2 * (int) needed - 1)];
+    LeaseTerms terms = new LeaseTerms();
+    Arrays.setAll(shards, number -> new CopyShard(terms));
+  }
+
+  /** By the low bits of the hash. Slots go by the high ones. */
+  private CopyShard shardOf(int keyHash) {
+    return shards[keyHash & (shards.length - 1)];
+  }
+
+  /**
+   * Gives for each hash the slot in which {@link #findLeased} should look, and loads the slots and
+   * their cells, for {@link Lookups}. Any thread may call this.
+   *
+   * @param lines room for {@link CopyCells#MAX_LINES} numbers a key
+   * @return the sum of what was loaded
+   */
+  long guess(int[] keyHashes, int count, int[] guesses, int[] lines) {
+    if (!leases) {
+      return 0;
+    }
+    // A processor keeps only so many loads under way. With one shard, none is spent on finding it.
+    boolean sharded = shards.length > 1;
+    CopySlots firstSlots = shards[0].slots();
+    CopyCells firstCells = shards[0].cells();
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += (sharded ? shardOf(keyHashes[i]).slots() : firstSlots).touch(keyHashes[i]);
+    }
+    int listed = 0;
+    int largest = 0;
+    for (int i = 0; i < count; i++) {
+      int hash = keyHashes[i];
+      CopySlots slots = sharded ? shardOf(hash).slots() : firstSlots;
+      int slot = slots.seek(hash, slots.home(hash));
+      guesses[i] = slot;
+      if (slot != CopySlots.NONE) {
+        int address = ((hash & (shards.length - 1)) << CopySlots.CELL_BITS) | slots.cell(slot);
+        listed += CopyCells.listLines(address, slots.roughBytes(slot), lines, listed);
+        largest = Math.max(largest, slots.roughBytes(slot));
+      }
+    }
+    for (int i = 0; i < listed; i++) {
+      CopyCells cells = sharded ? shardOf(lines[i] >>> CopySlots.CELL_BITS).cells() : firstCells;
+      touched += cells.touch(lines[i] & CopySlots.MAX_CELL);
+    }
+    for (int i = 0; largest > CopyCells.MAX_SMALL_BYTES && i < count; i++) {
+      touched += shardOf(keyHashes[i]).slots().touchLargeValue(guesses[i]);
+    }
+    return touched;
+  }
+
+  /**
+   * Fills in the copy that may answer the key with no message, if there is one. Any thread may call
+   * this. On the loop, a small value is lent until the loop next hears from a server.
+   *
+   * <p>Takes the clocks as they were before the call. A copy found was storage's latest at that
+   * time or later.
+   */
+  boolean findLeased(Key key, int guess, long nowNanos, long nowMillis, boolean onLoop, Copy into) {
+    return leases
+        && guess != CopySlots.NONE
+        && shardOf(key.hashCode())
+            .findLeased(key, guess, nowNanos, nowMillis, onLoop, popularity.unit(), into);
+  }
+
+  /** As {@link #findLeased} on the loop, but for a read that has been counted already. */
+  public boolean isLeased(Key key, long nowNanos, long nowMillis, Copy into) {
+    return shardOf(key.hashCode()).findLeased(key, 0, nowNanos, nowMillis, true, 0, into);
+  }
+
+  /** Takes the leases off the copies with these hashes (R2), and returns how many had one. */
+  public int recall(int... keyHashes) {
+    int recalled = 0;
+    for (int hash : keyHashes) {
+      recalled += shardOf(hash).endLeases(hash);
+    }
+    if (recalled > 0) {
+      leaseAccount.countRecall();
+    }
+    return recalled;
+  }
+
+  public boolean takesLeases() {
+    return leases && limitBytes > 0;
+  }
+
+  public LeaseAccount leaseAccount() {
+    return leaseAccount;
+  }
+
+  /** Drops every copy, when they turn out to be another cluster's (I3). */
+  public void clear() {
+    for (CopyShard shard : shards) {
+      shard.clear();
+    }
+    weakestShard = null;
+    slotsBytes = 0;
+    size = 0;
+    usedBytes = 0;
+    timesCleared.incrementAndGet();
+  }
+
+  /** Any thread may ask. */
+  int timesCleared() {
+    return timesCleared.get();
+  }
+
+  /** The key's slot, which the next two methods take until the table changes, or a negative. */
+  public int find(Key key) {
+    return shardOf(key.hashCode()).find(key);
+  }
+
+  /** Fills in the copy if the server should be asked to confirm it instead of sending the value. */
+  public boolean toRevalidate(Key key, int slot, int connection, Copy into) {
+    CopyShard shard = shardOf(key.hashCode());
+    if (!revalidates || slot == CopySlots.NONE || !isComparable(shard, slot, connection)) {
+      return false;
+    }
+    shard.read(slot, into);
+    return true;
+  }
+
+  /**
+   * Whether a version means the same here as on the connection of this number. A cluster that is
+   * wiped and made again under its old name uses the old versions anew, for other values. A server
+   * that was connected while this copy was being confirmed cannot belong to such a successor.
+   */
+  private static boolean isComparable(CopyShard shard, int slot, int connection) {
+    return connection <= shard.cells().confirmedAt(shard.slots().cell(slot));
+  }
+
+  /**
+   * Whether the key is read often enough between changes to be worth a lease. The current version's
+   * reads count for half, since a run without a change may be chance.
+   */
+  public boolean wantsLease(Key key, int slot) {
+    if (!leases || slot == CopySlots.NONE) {
+      return false;
+    }
+    CopyShard shard = shardOf(key.hashCode());
+    float earlier = shard.cells().readsPerVersion(shard.slots().cell(slot));
+    return Math.max(earlier, (shard.slots().reads(slot) - 1) / 2f)
+        >= (leaseAccount.isInDebt() ? READS_TO_REPAY_A_RECALL_ALONE : READS_TO_REPAY_A_RECALL);
+  }
+
+  /** Makes it quicker to {@link #countMiss}. */
+  public int touchCount(int keyHash) {
+    return popularity.touch(keyHash);
+  }
+
+  /**
+   * Counts a read of a key that has no copy.
+   *
+   * @return the key's earlier reads, for {@link #mayAdmit} and {@link #learn}
+   */
+  public float countMiss(int keyHash) {
+    if (limitBytes == 0) {
+      return 0;
+    }
+    age();
+    return popularity.countMiss(keyHash) / popularity.unit();
+  }
+
+  /** The earlier reads to credit a key with, so that it gets in, if its owner offers a lease. */
+  public float readsToGetIn() {
+    return MAX_MIN_READS + 2 * bar;
+  }
+
+  /** False for most answers to keys with no copy, which then cost the table nothing. */
+  public boolean mayAdmit(int valueBytes, float earlierReads) {
+    int sizeBytes = CopyShard.sizeBytes(0, valueBytes);
+    if (usedBytes + sizeBytes <= roomBytes()) {
+      return true;
+    }
+    boolean look = ++candidates % CANDIDATES_PER_LOOK == 0;
+    if (look) {
+      minReads *= MIN_READS_DECAY;
+    }
+    return earlierReads >= minReads
+        && (look || worth(earlierReads - CHANCE_READS, sizeBytes) > MARGIN * bar);
+  }
+
+  /**
+   * Takes in a server's answer, with the term of its lease if it came with one.
+   *
+   * @param earlierReads from {@link #countMiss}, or 0
+   * @param lent whether the reader only borrows the value
+   * @return whether the table keeps the answer, in which case it has filled in the copy
+   */
+  public boolean learn(
+      Key key,
+      long encodedVersion,
+      Payload value,
+      boolean lent,
+      float earlierReads,
+      long arrivedNanos,
+      Source source,
+      @Nullable LeaseTerm granted,
+      Copy into) {
+    if (limitBytes <= 0) {
+      return false;
+    }
+    CopyShard shard = shardOf(key.hashCode());
+    long version = Math.max(0, encodedVersion);
+    int slot = shard.find(key);
+    if (slot == CopySlots.NONE) {
+      slot = admit(key, version, value, lent, earlierReads * popularity.unit(), arrivedNanos);
+    } else if (shard.cells().version(shard.slots().cell(slot)) == version
+        && isComparable(shard, slot, source.connection())) {
+      shard.slots().countRead(slot, popularity.unit());
+    } else {
+      age();
+      slot = replace(slot, key, version, value, lent, arrivedNanos);
+    }
+    spares.trim(limitBytes - popularity.sizeBytes() - slotsBytes - usedBytes);
+    if (slot == CopySlots.NONE) {
+      return false;
+    }
+    shard.cells().confirm(shard.slots().cell(slot), source.opened());
+    if (granted != null) {
+      granted.markUsed();
+      shard.lease(slot, granted, encodedVersion, arrivedNanos);
+    }
+    shard.read(slot, into);
+    return true;
+  }
+
+  /** A key is judged by its earlier reads, since every candidate has just been read once. */
+  private int admit(
+      Key key, long version, Payload value, boolean lent, float earlier, long arrivedNanos) {
+    int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
+    if (!makeRoom(
+        key, sizeBytes, worth(earlier - CHANCE_READS * popularity.unit(), sizeBytes) / MARGIN)) {
+      return CopySlots.NONE;
+    }
+    // The mean starts just high enough for a new copy to be leased.
+    return add(
+        key,
+        version,
+        store(value, false, lent),
+        arrivedNanos,
+        earlier + popularity.unit(),
+        READS_TO_REPAY_A_RECALL);
+  }
+
+  private int replace(
+      int slot, Key key, long version, Payload value, boolean lent, long arrivedNanos) {
+    CopyShard shard = shardOf(key.hashCode());
+    float readsPerVersion = shard.cells().readsPerVersion(shard.slots().cell(slot));
+    readsPerVersion += (shard.slots().reads(slot) - readsPerVersion) / 4;
+    float earlier = shard.slots().popularity(slot, popularity.unit());
+    remove(shard, slot);
+    int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
+    if (!makeRoom(key, sizeBytes, worth(earlier, sizeBytes))) {
+      popularity.remember(key.hashCode(), earlier);
+      return CopySlots.NONE;
+    }
+    return add(key, version, store(value, true, lent), arrivedNanos, earlier, readsPerVersion);
+  }
+
+  private Payload store(Payload value, boolean changed, boolean lent) {
+    return value.length() > CopyCells.MAX_SMALL_BYTES ? spares.store(value, changed, lent) : value;
+  }
+
+  private void age() {
+    float scale = popularity.age(size);
+    for (int i = 0; scale != 1 && i < shards.length; i++) {
+      shards[i].slots().rescale(scale);
+    }
+  }
+
+  private long roomBytes() {
+    return limitBytes - popularity.sizeBytes() - slotsBytes - spares.reservedBytes();
+  }
+
+  private boolean makeRoom(Key key, int sizeBytes, float worth) {
+    float unit = popularity.unit();
+    while (usedBytes + sizeBytes > roomBytes()) {
+      // The table is over its limit by itself only just after the sketch, the slots or an array
+      // grew.
+      boolean over = usedBytes > roomBytes();
+      if (size == 0 || (!over && sizeBytes > roomBytes())) {
+        return false;
+      }
+      CopyShard shard = sampleWeakest(unit);
+      float least = worth(shard.slots(), weakestSlot, unit);
+      bar = least / unit;
+      if (!over && least >= worth) {
+        return false;
+      }
+      evict(shard, weakestSlot, unit);
+    }
+    return shardOf(key.hashCode()).hasPlaceFor(key.hashCode());
+  }
+
+  private void evict(CopyShard shard, int slot, float unit) {
+    CopySlots slots = shard.slots();
+    float sizeBytes = shard.sizeBytes(slot);
+    float saved = slots.reads(slot) * (sizeBytes + REQUEST_COST_BYTES);
+    float loss = Math.max(-MAX_GAIN, 1 - saved / (sizeBytes / 2 + ADMISSION_COST_BYTES));
+    minReads = Math.max(0, Math.min(MAX_MIN_READS, minReads + MIN_READS_STEP * loss));
+    popularity.remember(slots.hash(slot), slots.popularity(slot, unit));
+    remove(shard, slot);
+  }
+
+  /**
+   * Leaves the victim in {@link #weakestSlot} of the shard that it returns. The weakest stays on
+   * from one sample to the next, so a victim is the weakest of many. Neighbouring slots are as good
+   * a sample as any, since hashes put them there.
+   */
+  private CopyShard sampleWeakest(float unit) {
+    int number = sampler.nextInt(shards.length);
+    while (shardOf(number).size() == 0) {
+      number++;
+    }
+    CopyShard shard = shardOf(number);
+    CopySlots slots = shard.slots();
+    CopyShard found = weakestShard == null ? shard : weakestShard;
+    float least =
+        weakestShard == null ? Float.POSITIVE_INFINITY : worth(found.slots(), weakestSlot, unit);
+    int slot = sampler.nextInt(slots.capacity());
+    for (int left = Math.min(COPIES_PER_SAMPLE, shard.size()); left > 0; slot = slots.next(slot)) {
+      if (!slots.isEmpty(slot)) {
+        left--;
+        float worth = worth(slots, slot, unit);
+        if (worth <= least) {
+          least = worth;
+          found = shard;
+          weakestSlot = slot;
+        }
+      }
+    }
+    weakestShard = found;
+    return found;
+  }
+
+  private static float worth(CopySlots slots, int slot, float unit) {
+    return worth(slots.popularity(slot, unit), slots.roughBytes(slot));
+  }
+
+  /** The work that a copy saves for each byte that it takes. */
+  private static float worth(float popularity, int sizeBytes) {
+    return popularity * (1 + (float) REQUEST_COST_BYTES / (sizeBytes + SLOTS_BYTES));
+  }
+
+  private int add(
+      Key key, long version, Payload value, long sinceNanos, float reads, float readsPerVersion) {
+    CopyShard shard = shardOf(key.hashCode());
+    int slotsBefore = shard.slots().capacity();
+    int slot = shard.add(key, version, value, sinceNanos);
+    shard.slots().setCounts(slot, reads, popularity.unit(), 0);
+    shard.cells().setReadsPerVersion(shard.slots().cell(slot), readsPerVersion);
+    account(shard, slotsBefore, 1, shard.sizeBytes(slot));
+    return slot;
+  }
+
+  private void remove(CopyShard shard, int slot) {
+    int slotsBefore = shard.slots().capacity();
+    int sizeBytes = shard.sizeBytes(slot);
+    Payload large = shard.slots().largeValue(slot);
+    try {
+      shard.remove(slot); // Only the shrinking that follows the removal can fail.
+      spares.give(large);
+    } finally {
+      account(shard, slotsBefore, -1, -sizeBytes);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
+  private void account(CopyShard changed, int slotsBefore, int copies, int bytes) {
+    if (changed.equals(weakestShard)) {
+      weakestShard = null; // Its slots have shifted.
+    }
+    slotsBytes += (long) (changed.slots().capacity() - slotsBefore) * CopySlots.SLOT_BYTES;
+    size += copies;
+    usedBytes += bytes;
+  }
+
+  public long size() {
+    return size;
+  }
+
+  public long usedBytes() {
+    return usedBytes;
+  }
+}

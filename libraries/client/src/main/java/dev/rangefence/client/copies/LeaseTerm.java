@@ -1,0 +1,72 @@
+package dev.rangefence.client.copies;
+
+/**
+ * Until when the read leases of one connection run. Each leased copy names its term, so one store
+ * extends all of them and one store drops all of them (R1).
+ *
+ * <p>A term that has lapsed runs again once it is extended, since every recall comes before the
+ * reply that does so (R4). It ends for good with its connection. The loop writes, and callers'
+ * threads read.
+ */
+public final class LeaseTerm {
+  /**
+   * The count stops here, since more would earn no longer keepalive. Readers of a busy term then
+   * write nothing to it.
+   */
+  private static final int MAX_USES = 24;
+
+  /** Given by {@link LeaseTerms} with its first lease. */
+  long number = LeaseTerms.NONE;
+
+  private volatile long deadlineNanos;
+  private volatile long deadlineMillis;
+  private volatile boolean ended;
+
+  /** Only decides on keepalives, so a lost update costs no more than a revalidation. */
+  private int uses;
+
+  public LeaseTerm(long deadlineNanos, long deadlineMillis) {
+    this.deadlineNanos = deadlineNanos;
+    this.deadlineMillis = deadlineMillis;
+  }
+
+  /**
+   * Both clocks must agree, since a suspended machine stops the monotonic one. This assumes that
+   * the clocks drift no more than the margin that the server took off the lease.
+   */
+  public boolean covers(long nowNanos, long nowMillis) {
+    return nowNanos - deadlineNanos < 0 && nowMillis < deadlineMillis && !ended;
+  }
+
+  public void extend(long toNanos, long toMillis) {
+    if (toNanos - deadlineNanos > 0) {
+      deadlineMillis = toMillis;
+      deadlineNanos = toNanos;
+    }
+  }
+
+  public void end() {
+    ended = true;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  public long remainingNanos(long nowNanos) {
+    return deadlineNanos - nowNanos;
+  }
+
+  void markUsed() {
+    if (uses < MAX_USES) {
+      uses++;
+    }
+  }
+
+  /** How often a copy was leased or read under this term since the last time of asking. */
+  public int takeUses() {
+    int were = uses;
+    uses = 0;
+    return were;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.rangefence.client.links;
+
+import dev.rangefence.client.operations.Ticker;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Decides when a read may leave on one link, so that a backlog stands in the client and not at the
+ * server. Here a waiting request takes on further keys, and is dropped if its callers give up.
+ * There it would hold up other clients, and the acknowledgements that writes wait for.
+ *
+ * <p>A server takes requests in order, and replies to a read at once, if only to say that its keys
+ * must wait. So a read with no reply after twice the fastest round trip is <em>late</em>: it stands
+ * in a queue, as would any request sent after it.
+ *
+ * <ul>
+ *   <li>A request with room for more keys leaves unless an earlier one is late.
+ *   <li>A full request leaves if few enough are unanswered. That number grows while replies are on
+ *       time, so that a long link stays full, and shrinks while they are late.
+ * </ul>
+ *
+ * <p>If several requests wait here for a quarter of a second, the link is <em>swamped</em>. Further
+ * reads are then paced by the {@code RetryWindow}, or each would leave with its time nearly spent.
+ */
+public final class ReadWindow {
+  /**
+   * These always leave. The second gives the server something to turn to, and TCP notices a lost
+   * packet at once only if another follows.
+   */
+  private static final int MIN_UNANSWERED = 2;
+
+  private static final int FIRST_UNANSWERED = 8;
+  private static final int MAX_UNANSWERED = 256;
+
+  /** Larger replies save little more, and fall out of the processor's cache on their way. */
+  private static final int TARGET_REPLY_BYTES = 512 << 10;
+
+  private static final int MIN_KEYS = 16;
+  private static final int MAX_KEYS = 128;
+
+  /** If the few requests that a slow server may have were no larger, they would set its pace. */
+  private static final int MAX_KEYS_WHEN_SLOW = 512;
+
+  private static final long SLOW_NANOS = 50_000_000;
+
+  /** A shorter queue is a burst, which passes soonest if nothing is held back. */
+  private static final long MIN_LATE_NANOS = 4_000_000;
+
+  private static final long SWAMPED_NANOS = 250_000_000;
+
+  private static final long QUEUE_NANOS = 100_000_000;
+
+  private record Read(long call, long sentNanos) {}
+
+  private final Queue<Read> unanswered = new ArrayDeque<>();
+  private int maxUnanswered = FIRST_UNANSWERED;
+  private long fastestReplyNanos = -1;
+  private long usualWaitNanos;
+  private int meanAnswerBytes;
+  private long backlogNanos;
+  private boolean swamped;
+
+  /** How many keys make a request full, going by the sizes of recent answers. */
+  public int keysPerRequest() {
+    int most = usualWaitNanos > SLOW_NANOS ? MAX_KEYS_WHEN_SLOW : MAX_KEYS;
+    return meanAnswerBytes <= TARGET_REPLY_BYTES / most
+        ? most
+        : Math.max(MIN_KEYS, TARGET_REPLY_BYTES / meanAnswerBytes);
+  }
+
+  boolean admits(boolean full, long nowNanos) {
+    Read oldest = unanswered.peek();
+    if (oldest == null || (unanswered.size() < MIN_UNANSWERED && (full || !isCrowded()))) {
+      return true;
+    }
+    return full ? unanswered.size() < maxUnanswered : !isCrowded() && !isLate(oldest, nowNanos);
+  }
+
+  /**
+   * Whether reads usually stand in a long queue. With small requests, that is one of many clients,
+   * and each that keeps a second request in it doubles it. Past 450 ms, read leases would run out
+   * on their way (R1), and the server would never be relieved.
+   */
+  private boolean isCrowded() {
+    return usualWaitNanos > QUEUE_NANOS + 2 * fastestReplyNanos;
+  }
+
+  void sent(long call, long nowNanos) {
+    unanswered.add(new Read(call, nowNanos));
+  }
+
+  /** The server has got at least as far as {@code call}. */
+  void reached(long call, long nowNanos) {
+    while (!unanswered.isEmpty() && unanswered.element().call <= call) {
+      boolean inUse = 2 * unanswered.size() >= maxUnanswered;
+      usualWaitNanos += (nowNanos - unanswered.element().sentNanos - usualWaitNanos) >> 4;
+      if (isLate(unanswered.remove(), nowNanos)) {
+        maxUnanswered = Math.max(MIN_UNANSWERED, maxUnanswered - 1);
+      } else if (inUse) {
+        maxUnanswered = Math.min(MAX_UNANSWERED, maxUnanswered + 1);
+      }
+    }
+  }
+
+  /** Whether every read that has left has had a reply. */
+  boolean isAnswered() {
+    return unanswered.isEmpty();
+  }
+
+  /** How long the oldest read with no reply has been out, or 0 if there is none. */
+  long longestWaitNanos(long nowNanos) {
+    Read oldest = unanswered.peek();
+    return oldest == null ? 0 : nowNanos - oldest.sentNanos;
+  }
+
+  /** Whether the server has yet to get as far as {@code call}, and some read before it. */
+  boolean isAhead(long call) {
+    Read oldest = unanswered.peek();
+    return oldest != null && call >= oldest.call;
+  }
+
+  /** A moving mean of the waits for the first replies to reads. */
+  public long usualWaitNanos() {
+    return usualWaitNanos;
+  }
+
+  /**
+   * Takes how many requests have not left, and how long the oldest has waited. So few that they
+   * leave with the next replies are no backlog, however slow the server is.
+   */
+  void backlogIs(int requests, long nanos) {
+    backlogNanos = requests > MIN_UNANSWERED ? nanos : 0;
+    swamped |= backlogNanos >= SWAMPED_NANOS;
+  }
+
+  /** Whether more requests wait than it takes to keep the server busy. */
+  public boolean hasQueue() {
+    return backlogNanos > QUEUE_NANOS;
+  }
+
+  public boolean isSwamped() {
+    return swamped;
+  }
+
+  /** Nothing is held back elsewhere, so it is swamped only for as long as its backlog stands. */
+  public void calmDown() {
+    swamped = backlogNanos > Ticker.TICK_NANOS;
+  }
+
+  public void answered(int valueBytes) {
+    meanAnswerBytes += (valueBytes - meanAnswerBytes) >> 6;
+  }
+
+  void replyTook(long nanos) {
+    if (fastestReplyNanos < 0 || nanos < fastestReplyNanos) {
+      fastestReplyNanos = nanos;
+    }
+  }
+
+  /** Negative until the first reply. */
+  public long fastestReplyNanos() {
+    return fastestReplyNanos;
+  }
+
+  private boolean isLate(Read read, long nowNanos) {
+    return nowNanos - read.sentNanos > Math.max(MIN_LATE_NANOS, 2 * fastestReplyNanos);
+  }
+}

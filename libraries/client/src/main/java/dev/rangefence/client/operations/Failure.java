@@ -1,0 +1,46 @@
+package dev.rangefence.client.operations;
+
+import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Reason;
+import dev.rangefence.core.Address;
+import dev.rangefence.protocol.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** What stands, or stood, in an operation's way. */
+public record Failure(Reason reason, String detail) {
+  public static final Failure HELD_UP =
+      new Failure(
+          Reason.TIMEOUT,
+          "no answer came in time: the client's event loop is held up, perhaps by a callback");
+
+  public static final Failure NO_MEMORY =
+      new Failure(Reason.OVERLOADED, "this process ran out of memory");
+
+  public static final Failure CLOSED = new Failure(Reason.CLOSED, "the client is closed");
+
+  public static Failure of(Address server, Refusal refusal) {
+    Reason reason =
+        switch (refusal) {
+          case LARGE -> Reason.TOO_LARGE;
+          case OVERLOADED -> Reason.OVERLOADED;
+          case FORBIDDEN, UNSUPPORTED -> Reason.DENIED;
+          case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR -> Reason.UNAVAILABLE;
+        };
+    return new Failure(reason, server + ": " + refusal.description());
+  }
+
+  /** Adds what storage gave as the cause, unless that is empty. */
+  public Failure causedBy(String cause) {
+    return cause.isEmpty() ? this : new Failure(reason, detail + ": " + cause);
+  }
+
+  public static @Nullable Failure ifTooManyKeys(int keys, int limit) {
+    return keys > limit
+        ? new Failure(Reason.TOO_LARGE, keys + " keys in one read; the limit is " + limit)
+        : null;
+  }
+
+  public ReadException toReadException() {
+    return new ReadException(reason, detail);
+  }
+}

@@ -1,0 +1,374 @@
+package dev.rangefence.client.reads;
+
+import dev.rangefence.client.copies.Copy;
+import dev.rangefence.client.copies.CopySlots;
+import dev.rangefence.client.copies.CopyTable;
+import dev.rangefence.client.copies.LeaseTerm;
+import dev.rangefence.client.copies.Source;
+import dev.rangefence.client.links.Call;
+import dev.rangefence.client.links.Connection;
+import dev.rangefence.client.operations.Counters;
+import dev.rangefence.client.operations.Failure;
+import dev.rangefence.client.reads.Reads.Want;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Touch;
+import dev.rangefence.protocol.AnswerBatch;
+import dev.rangefence.protocol.AskBatch;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, for keys of any number of queries, and the taking of its answers. {@link Reads}
+ * chooses its server, and makes the next attempt at a key that it does not get.
+ */
+public final class KeysCall extends Call {
+  private static final int LAST_INDEXES = 256;
+
+  /** Bounds the queries that one reply ends. */
+  private static final int MAX_SHARERS = 1024;
+
+  /** What one client's requests reuse. On the loop. */
+  static final class Scratch {
+    private final Copy copy = new Copy();
+
+    /** By hash, a copy's index in the request that last offered it. Only a guess. */
+    private final byte[] lastIndexes = new byte[LAST_INDEXES];
+
+    /** The size of the largest recent request, so that a new one seldom has to grow. */
+    private int expectedKeys = 1;
+  }
+
+  private final Reads reads;
+  private final CopyTable copies;
+  private final Counters counters;
+  private final Scratch scratch;
+  private final Copy copy;
+  private final Connection connection;
+  private final boolean backup;
+  private final long mapEpoch;
+  private final ArrayList<Want> wants;
+  private final AskBatch asks;
+  private Source source = Source.UNSENT;
+  private int answered;
+  private int sharers;
+  private @Nullable Query<?> lastQuery;
+
+  /** If it asks for one large value in its turn, how long that was said to be. */
+  private int largeLength;
+
+  /** False once other attempts have taken over. It may still answer, but retries nothing. */
+  private boolean responsible = true;
+
+  KeysCall(Reads reads, Connection connection, boolean backup, long mapEpoch) {
+    this.reads = reads;
+    this.copies = reads.copies();
+    this.counters = reads.counters();
+    this.scratch = reads.scratch();
+    this.copy = scratch.copy;
+    this.connection = connection;
+    this.backup = backup;
+    this.mapEpoch = mapEpoch;
+    this.wants = new ArrayList<>(scratch.expectedKeys);
+    this.asks = new AskBatch(scratch.expectedKeys);
+  }
+
+  /** Makes this a second read, for keys that their owner stays responsible for. */
+  void markSecond() {
+    responsible = false;
+  }
+
+  /** Makes this the request for one large value, whose turn has come. */
+  void markLarge(int length) {
+    largeLength = length;
+  }
+
+  void start() {
+    try {
+      connection.startRead(this);
+    } catch (OutOfMemoryError full) {
+      stopGrowing(); // It may never leave.
+      throw full;
+    }
+  }
+
+  void add(Query<?> query, int slot, Key key, int refusals) {
+    if (!query.equals(lastQuery)) {
+      lastQuery = query;
+      queries++;
+      joinedNanos = query.startNanos();
+    }
+    int bucket = key.hashCode() & (LAST_INDEXES - 1);
+    int same = scratch.lastIndexes[bucket];
+    if (mayShare(same, key) && !query.hasPlace()) {
+      wants.set(same, wants.get(same).sharedWith(query, slot, refusals));
+      sharers++;
+      return;
+    }
+    // A query that confirms its own answer needs no copy, and that is no further read of one.
+    long toConfirm = query.set().version(slot);
+    int place = toConfirm == 0 ? copies.find(key) : CopySlots.NONE;
+    boolean offers = copies.toRevalidate(key, place, connection.number(), copy);
+    Payload held = offers ? copy.offer() : null;
+    if (held != null) {
+      scratch.lastIndexes[bucket] = (byte) (wants.size() & Byte.MAX_VALUE);
+    }
+    // In this order, a failed allocation cannot leave the two lists out of step.
+    Want want =
+        new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, null);
+    wants.ensureCapacity(wants.size() + 1);
+    asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
+    wants.add(want);
+    if (query.hasPlace()) {
+      asks.markRetried();
+    }
+  }
+
+  /**
+   * Whether the key is at {@code index} with a copy, so that any answer yields its value. The
+   * longer requests wait, the more they share, so a hot key costs less as the load rises.
+   */
+  private boolean mayShare(int index, Key key) {
+    return !backup
+        && index < wants.size()
+        && wants.get(index).keyHash() == key.hashCode()
+        && sharers < MAX_SHARERS
+        && wants.get(index).held() != null
+        && asks.key(index).equals(key);
+  }
+
+  private void forEachWant(Consumer<Want> action) {
+    for (Want last : wants) {
+      for (Want want = last; want != null; want = want.sharer()) {
+        action.accept(want);
+      }
+    }
+  }
+
+  @Override
+  public boolean full() {
+    return largeLength > 0 || wants.size() >= connection.window().keysPerRequest();
+  }
+
+  @Override
+  public long largeBytes() {
+    // It may stand behind any number of others' large values, in the server's memory for replies.
+    return wants.stream().anyMatch(want -> want.query().awaitsLarge) ? Limits.MAX_VALUE_BYTES : 0;
+  }
+
+  private void stopGrowing() {
+    if (equals(connection.gathering(backup))) {
+      connection.gather(backup, null);
+    }
+  }
+
+  @Override
+  public Request send() {
+    stopGrowing();
+    scratch.expectedKeys = Math.max(wants.size(), scratch.expectedKeys - scratch.expectedKeys / 4);
+    reads.secondReads().askedOwner(backup ? 0 : wants.size());
+    copies.leaseAccount().countRequest(wants.size());
+    source = new Source(connection.number(), reads.router().opened());
+    // A backup that stands in would have to read a declined value from storage again.
+    boolean smallOnly = backup ? !responsible : largeLength == 0;
+    return new Request.Read(mapEpoch, backup, smallOnly, !backup && copies.takesLeases(), asks);
+  }
+
+  @Override
+  public boolean onReply(Reply reply) {
+    if (reply instanceof Reply.Answers part) {
+      takeAll(part.answers(), part.simultaneous() ? reads.nextNumber() : Spans.ALONE);
+      answered += part.answers().size();
+    } else {
+      Refusal why = reply instanceof Reply.Refused refused ? refused.why() : Refusal.UNAVAILABLE;
+      String cause = reply instanceof Reply.Refused refused ? refused.cause() : "";
+      forEachWant(want -> onDeclined(want, why, cause));
+      answered = wants.size();
+    }
+    boolean last = answered >= wants.size();
+    if (last) {
+      resign();
+    }
+    return last;
+  }
+
+  private void takeAll(AnswerBatch answers, long group) {
+    prepareToTake(answers);
+    int row = 0;
+    try {
+      for (; row < answers.size(); row++) {
+        take(answers, row, group);
+      }
+    } finally {
+      try {
+        outliveFrame(answers, Math.min(row + 1, answers.size()));
+      } finally {
+        answers.endLoans();
+      }
+    }
+  }
+
+  /** Queries that this frame completed have used their values in place. Others copy them. */
+  private void outliveFrame(AnswerBatch answers, int rows) {
+    for (int row = 0; row < rows; row++) {
+      for (Want want = wants.get(answers.index(row)); want != null; want = want.sharer()) {
+        want.query().outliveFrame(want.slot());
+      }
+    }
+  }
+
+  /** The queries have left the processor's cache while they waited. See {@link Touch}. */
+  private void prepareToTake(AnswerBatch answers) {
+    long touched = 0;
+    for (int row = 0; row < answers.size(); row++) {
+      Want want = wants.get(answers.index(row));
+      touched += copies.touchCount(want.keyHash()) + want.query().round();
+    }
+    for (int row = 0; row < answers.size(); row++) {
+      Want want = wants.get(answers.index(row));
+      touched += want.query().touch(want.slot());
+    }
+    Touch.keep(touched);
+  }
+
+  private void take(AnswerBatch answers, int row, long group) {
+    int index = answers.index(row);
+    Want want = wants.get(index);
+    Payload value = answers.value(row);
+    if (largeLength == 0) {
+      connection.window().answered(value.length());
+    }
+    counters.valueBytesReceived.add(value.length());
+    Copy.endOffer(want.held());
+    if (answers.kind(row) == AnswerBatch.Kind.DECLINED) {
+      for (Want each = want; each != null; each = each.sharer()) {
+        if (answers.largeLength(row) > 0) {
+          awaitTurn(each, answers.largeLength(row));
+        } else {
+          onDeclined(each, answers.refusal(row), answers.cause(row));
+        }
+      }
+      return;
+    }
+    boolean unchanged = answers.kind(row) == AnswerBatch.Kind.UNCHANGED;
+    long version = unchanged ? asks.heldVersion(index) : answers.encodedVersion(row);
+    Invariant.check(!unchanged || version != 0, "a server confirms only what was offered");
+    // Null if this confirms the query's own answer, which then needs no value.
+    Payload whole = !unchanged ? value : want.held();
+    boolean kept =
+        whole != null && learn(want, asks.key(index), version, whole, answers.leased(row));
+    long fromNanos = repliedNanos - answers.ageNanos(row);
+    if (kept && version > 0 && copy.sinceNanos - fromNanos < 0) {
+      fromNanos = copy.sinceNanos;
+    }
+    Payload shared = kept ? copy.shared() : null;
+    Payload best = shared != null ? shared : whole != null ? whole : value;
+    for (Want each = want; each != null; each = each.sharer()) {
+      if (each.needed()) {
+        count(each, unchanged);
+        if (backup && !responsible) {
+          reads.secondReads().onWin();
+        }
+        if (group == Spans.ALONE) {
+          reads.retryWindow().missed(each.query()); // Hits come in frames that are of one instant.
+        }
+        each.query().answer(each.slot(), version, best, fromNanos, this, group);
+      }
+    }
+  }
+
+  private boolean learn(Want want, Key key, long version, Payload value, boolean leased) {
+    boolean copied = want.copied() || (want.round() > 1 && copies.find(key) != CopySlots.NONE);
+    float earlierReads = copied ? 0 : copies.countMiss(want.keyHash());
+    if (leased && !copied) {
+      earlierReads = Math.max(earlierReads, copies.readsToGetIn()); // R5
+    }
+    if (!copied && !copies.mayAdmit(value.length(), earlierReads)) {
+      return false;
+    }
+    // R3: the only place where a copy gains a lease, in the order of the link's recalls.
+    LeaseTerm granted = leased ? connection.leaseTerm() : null;
+    boolean lent = want.needed() && !want.query().set().holdsValues();
+    return copies.learn(
+        key, version, value, lent, earlierReads, repliedNanos, source, granted, copy);
+  }
+
+  private void count(Want want, boolean revalidated) {
+    if (!want.query().set().isAnswered(want.slot())) {
+      (revalidated ? counters.revalidated : counters.sentWhole).add(1);
+      counters.throughBackup.add(backup ? 1 : 0);
+    }
+  }
+
+  /** An owner that was taken for silent has the value at hand, where its backup may take long. */
+  private void awaitTurn(Want want, int length) {
+    if ((responsible || !backup) && want.needed()) {
+      want.query().announce(want.slot(), length);
+      reads.awaitLarge(connection, want, length);
+    }
+  }
+
+  private void onDeclined(Want want, Refusal why, String cause) {
+    if (responsible && want.needed()) {
+      reads.declined(want, connection, backup, mapEpoch, why, cause);
+    }
+  }
+
+  @Override
+  public void onSlow() {
+    forEachWant(want -> {
+      if (!backup && largeLength == 0 && want.needed()) {
+        reads.askSecond(connection, want.query(), want.slot());
+      }
+    });
+  }
+
+  @Override
+  public void onMute() {
+    onSlow();
+  }
+
+  @Override
+  public void onSilence(Failure why) {
+    onLost(why);
+  }
+
+  @Override
+  public void onLost(Failure why) {
+    if (responsible) {
+      resign();
+      forEachWant(want -> reads.lost(want, why));
+    }
+  }
+
+  @Override
+  public boolean abandoned() {
+    for (Want last : wants) {
+      for (Want want = last; want != null; want = want.sharer()) {
+        if (want.needed()) {
+          return false;
+        }
+      }
+    }
+    resign();
+    return true;
+  }
+
+  private void resign() {
+    stopGrowing();
+    if (responsible && backup) {
+      reads.leftBackup(wants.size());
+    }
+    boolean heldAPlace = responsible && largeLength > 0;
+    responsible = false;
+    if (heldAPlace) {
+      reads.largeEnded(connection, largeLength);
+    }
+  }
+}

@@ -1,0 +1,370 @@
+package dev.rangefence.client.reads;
+
+import dev.rangefence.client.Delay;
+import dev.rangefence.client.InPlaceRead;
+import dev.rangefence.client.Reason;
+import dev.rangefence.client.copies.Copy;
+import dev.rangefence.client.copies.Lookups;
+import dev.rangefence.client.links.Call;
+import dev.rangefence.client.operations.Failure;
+import dev.rangefence.client.operations.Operation;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Payload;
+import dev.rangefence.protocol.Reply;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets answers for the keys of a {@link ReadSet} until they are of one instant (S4). It works in
+ * rounds:
+ *
+ * <ol>
+ *   <li>Leased copies answer what they can, on the caller's thread, and servers the rest. Nearly
+ *       always the answers' ages prove the snapshot, and this is the only round.
+ *   <li>Otherwise the answers that may have ended too soon are confirmed: by their leases if they
+ *       still hold, or else by asking again with their versions.
+ *   <li>If keys have changed again, their owners are asked to pause writes from here on (S5).
+ * </ol>
+ *
+ * Only a {@code ProvisionalReader} sees an answer before the last round has ended.
+ */
+public final class Query<T> extends Operation<T> {
+  private static final boolean[] NO_SLOTS = {};
+
+  private final Reads reads;
+  private final ReadSet set;
+  private final Function<ReadSet, T> result;
+
+  /** The slots that a later round still waits for. The first waits for those with no answer. */
+  private boolean[] confirming = NO_SLOTS;
+
+  private int openCount;
+  private int round = 1;
+  private @Nullable PauseRequests pauses;
+
+  /** Hears of the end, for a caller that has no use for the future. */
+  private @Nullable InPlaceRead listener;
+
+  /**
+   * Set if the watchdog could end it beside a call of its reader. The loop holds the permit for
+   * each such call, and the watchdog takes it for good.
+   */
+  private @Nullable Semaphore readerTurn;
+
+  private long startNanos;
+  private long firstRoundNanos;
+
+  /** Once the query is slow: why, and how long it had taken at the end of its last round. */
+  private @Nullable Delay delay;
+
+  private long slowNanos;
+
+  /**
+   * @param result runs once the set is a snapshot, or is contradicted. Values that are lent last
+   *     until it returns.
+   * @param pauses those of the read that this is a step of, or null if it stands alone
+   */
+  public Query(
+      Reads reads,
+      ReadSet set,
+      Function<ReadSet, T> result,
+      @Nullable PauseRequests pauses,
+      long deadlineNanos) {
+    super(deadlineNanos, (long) set.size() * BASE_WEIGHT_BYTES);
+    this.reads = reads;
+    this.set = set;
+    this.result = result;
+    this.pauses = pauses;
+  }
+
+  /**
+   * Answers the set's last slots, those of {@code newKeys}, from leased copies where it can, and
+   * ends if nothing more is needed. On the caller's thread, before the query is handed in.
+   */
+  public void tryLocally(Key[] newKeys, Lookups lookups, long nowNanos, long nowMillis) {
+    startNanos = nowNanos;
+    int firstKey = lookups.take(newKeys);
+    int first = set.size() - newKeys.length;
+    try {
+      for (int i = 0; i < newKeys.length; i++) {
+        if (lookups.find(firstKey + i, newKeys[i], nowNanos, nowMillis)) {
+          set.record(first + i, lookups.copy(), nowNanos);
+        } else {
+          openCount++;
+        }
+      }
+    } catch (Throwable thrown) {
+      failBy(thrown);
+    }
+    reads.copies().leaseAccount().countLocalReads(newKeys.length - openCount, openCount == 0);
+    reads.counters().countQuery(newKeys.length - openCount, lookups.onLoop());
+    if (set.hasPages()) {
+      openCount += (int) set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).count();
+    }
+    if (openCount == 0 && !done() && set.isSnapshot()) {
+      deliver();
+    }
+  }
+
+  public void tell(InPlaceRead listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public void onEnd(@Nullable Throwable failure) {
+    if (listener != null) {
+      InPlaceReads.end(listener, failure);
+    }
+  }
+
+  /** Its caller may use the reader's memory again once it has ended. Before it is handed in. */
+  public void endOnlyBetweenCallsOfItsReader() {
+    readerTurn = new Semaphore(1);
+  }
+
+  /** A listener has no future to be late, and hears of the end on the loop. */
+  @Override
+  public void endFromOutside(Failure failure) {
+    if (listener == null && (readerTurn == null || readerTurn.tryAcquire())) {
+      super.endFromOutside(failure);
+    }
+  }
+
+  private boolean beginReaderTurn() {
+    if (readerTurn != null && !readerTurn.tryAcquire()) {
+      doom();
+      return false;
+    }
+    return true;
+  }
+
+  private void endReaderTurn() {
+    if (readerTurn != null) {
+      readerTurn.release();
+    }
+  }
+
+  /** In place of {@link #tryLocally}: has a server asked for every key. */
+  public void skipCopies(long nowNanos) {
+    startNanos = nowNanos;
+    openCount = set.size();
+  }
+
+  private boolean isOpen(int slot) {
+    return round == 1 ? !set.isAnswered(slot) : confirming[slot];
+  }
+
+  @Override
+  public void start() {
+    gather(set.heldBytes());
+    if (done()) {
+      return;
+    }
+    if (openCount == 0) {
+      endRound(reads.clock().nanos(), reads.clock().wallMillis());
+    } else if (reads.retryWindow().isRefusing()) {
+      reads.retryWindow().screen(this, this::ask);
+    } else {
+      ask();
+    }
+  }
+
+  private void ask() {
+    if (pauses != null && pauses.isOn()) {
+      // Also the keys that this round leaves alone, which are the ones that changed last.
+      pauses.request(IntStream.range(0, set.size()).mapToObj(set::key).toList());
+    }
+    for (int slot = 0; slot < set.size(); slot++) {
+      if (isOpen(slot)) {
+        reads.route(this, slot, 0, false);
+      }
+    }
+  }
+
+  /** Whether this round still waits for an answer in {@code slot}. */
+  boolean needs(int slot) {
+    return !done() && isOpen(slot);
+  }
+
+  /** Loads what an answer in {@code slot} will need. */
+  long touch(int slot) {
+    return done() ? 0 : set.touch(slot);
+  }
+
+  long startNanos() {
+    return startNanos;
+  }
+
+  int round() {
+    return round;
+  }
+
+  /** To be used only while it {@link #needs} some answer. */
+  ReadSet set() {
+    return set;
+  }
+
+  /**
+   * Takes an answer that it {@link #needs}. Once the frame that it came in has been gone through,
+   * the caller must call {@link #outliveFrame}.
+   */
+  void answer(int slot, long version, Payload value, long fromNanos, Call call, long group) {
+    int heldBytes = set.value(slot).length();
+    record(slot, version, value, fromNanos, call.sentNanos, group);
+    answered(slot, (long) set.value(slot).length() - heldBytes, call);
+  }
+
+  /** Takes a copy that was found leased after {@code nowNanos}. */
+  private void record(int slot, Copy leased, long nowNanos) {
+    // Nearly always the version is the one in hand, and its value need not be copied again.
+    Payload value = set.version(slot) == leased.version ? set.value(slot) : leased.keep();
+    record(slot, leased.encodedVersion, value, leased.sinceNanos, nowNanos, Spans.ALONE);
+  }
+
+  private void record(
+      int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
+    if (!beginReaderTurn()) {
+      return;
+    }
+    try {
+      set.record(slot, version, value, fromNanos, untilNanos, group);
+    } catch (Throwable thrown) {
+      failBy(thrown); // A reader's failure must not break the link that others share.
+    } finally {
+      endReaderTurn();
+    }
+  }
+
+  /** Takes the length of a large value that it {@link #needs}, which has not been asked for yet. */
+  void announce(int slot, int length) {
+    awaitsLarge = true;
+    if (!beginReaderTurn()) {
+      return;
+    }
+    try {
+      set.announce(slot, length);
+    } catch (Throwable thrown) {
+      failBy(thrown);
+    } finally {
+      endReaderTurn();
+    }
+  }
+
+  /** Takes a page that it {@link #needs}. */
+  void answer(int slot, Reply.Listed page, long fromNanos, Call call) {
+    answered(slot, set.record(slot, page, fromNanos, call.sentNanos), call);
+  }
+
+  private void answered(int slot, long grownBytes, Call call) {
+    if (round > 1) {
+      confirming[slot] = false;
+    }
+    gather(grownBytes);
+    if (!done() && (--openCount == 0 || set.isContradicted())) {
+      if (round == 1) {
+        firstRoundNanos = call.repliedNanos - startNanos;
+      }
+      if (SlowQueries.isSlow(startNanos, call)) {
+        blame(call);
+      }
+      endRound(call.repliedNanos, call.repliedMillis);
+    }
+  }
+
+  private void blame(Call last) {
+    slowNanos = last.repliedNanos - startNanos;
+    if (round == 1) {
+      delay = SlowQueries.blame(startNanos, last, obstacle != null);
+    } else if (delay == null || slowNanos > 2 * firstRoundNanos) {
+      delay = Delay.SECOND_ROUND;
+    }
+  }
+
+  /** Copies a value that is still in its frame, unless the query has ended meanwhile. */
+  void outliveFrame(int slot) {
+    if (!done() && set.holdsValues() && set.isAnswered(slot)) {
+      try {
+        set.keep(slot);
+      } catch (OutOfMemoryError full) {
+        failBy(full);
+      }
+    }
+  }
+
+  /**
+   * Takes whatever a reader or an allocation has thrown, after which the set is not to be trusted.
+   */
+  private void failBy(Throwable thrown) {
+    doom();
+    failWith(
+        thrown instanceof OutOfMemoryError
+            ? Failure.NO_MEMORY.causedBy(thrown.toString()).toReadException()
+            : thrown);
+  }
+
+  /** Takes the clocks as they were once the last answer had arrived, the wall clock read last. */
+  private void endRound(long nowNanos, long nowMillis) {
+    if (set.mayMixClusters(reads.clusterNumber())) {
+      fail(new Failure(Reason.UNAVAILABLE, "the cluster was created anew during the read"));
+      return;
+    }
+    set.checkClocks(nowNanos, nowMillis);
+    if (set.isContradicted() || set.isSnapshot() || confirmByLeases(nowNanos, nowMillis)) {
+      deliver();
+      return;
+    }
+    confirming = new boolean[set.size()]; // First, or a full heap would leave a round without one.
+    round++;
+    if (round == 2) {
+      reads.counters().secondRounds.increment();
+    }
+    if (PauseRequests.areDue(round, nowNanos - startNanos)) {
+      pauses = pauses == null ? new PauseRequests(reads, future, startNanos) : pauses;
+      pauses.turnOn();
+    }
+    for (int slot = 0; slot < confirming.length; slot++) {
+      if (set.needsConfirming(slot)) {
+        confirming[slot] = true;
+        openCount++;
+      }
+    }
+    reads.flushLast();
+    ask();
+  }
+
+  /** Says whether that was enough to end the query. A key that was asked for is seldom leased. */
+  private boolean confirmByLeases(long nowNanos, long nowMillis) {
+    Copy copy = new Copy();
+    for (int slot = 0; slot < set.size() && !done(); slot++) {
+      boolean isKey = set.pageRequest(slot) == null;
+      if (isKey
+          && set.needsConfirming(slot)
+          && !set.cameInFrameOfHits(slot)
+          && reads.copies().isLeased(set.key(slot), nowNanos, nowMillis, copy)) {
+        record(slot, copy, nowNanos);
+      }
+    }
+    return done() || set.isContradicted() || set.isSnapshot();
+  }
+
+  private void deliver() {
+    if (done()) {
+      return;
+    }
+    if (delay != null) {
+      reads.counters().slowQueries.add(delay, slowNanos);
+    }
+    if (!beginReaderTurn()) {
+      return;
+    }
+    try {
+      finish(result.apply(set));
+    } catch (Throwable thrown) {
+      failBy(thrown);
+    } finally {
+      endReaderTurn();
+    }
+  }
+}

@@ -1,0 +1,365 @@
+package dev.rangefence.client.reads;
+
+import dev.rangefence.client.Reason;
+import dev.rangefence.client.copies.CopyTable;
+import dev.rangefence.client.links.Connection;
+import dev.rangefence.client.operations.Counters;
+import dev.rangefence.client.operations.Failure;
+import dev.rangefence.client.operations.Retries;
+import dev.rangefence.client.routing.Router;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Request;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks servers for the keys of queries. Keys for one server share a request until it leaves,
+ * whichever queries they belong to: at the end of the loop's turn, or later if the server is
+ * behind.
+ *
+ * <p>A key goes to its owner, or to its backup while the owner is silent (C2), or to both while it
+ * is slow. Any answer is fresh, because its request left after the query began. So a key may be
+ * asked for twice, and the first answer wins. For the same reason a key never joins a request that
+ * has already left.
+ */
+public final class Reads {
+  /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
+  private static final int MAX_KEYS_AT_BACKUPS = 2048;
+
+  private static final Failure BACKUPS_FULL =
+      new Failure(Reason.OVERLOADED, "its owner is out, and too many reads wait for backups");
+
+  /**
+   * One attempt at one key or page, for one round of a query.
+   *
+   * @param held the value of the copy whose version it offers. With none, it may offer the query's
+   *     own.
+   * @param copied whether the key was found to have a copy when it was asked for
+   * @param sharer an earlier want of the same key in the same request, which asks for it only once
+   */
+  record Want(
+      Query<?> query,
+      int slot,
+      int round,
+      int refusals,
+      @Nullable Payload held,
+      int keyHash,
+      boolean copied,
+      @Nullable Want sharer) {
+    boolean needed() {
+      return query.needs(slot) && query.round() == round;
+    }
+
+    Want sharedWith(Query<?> other, int itsSlot, int itsRefusals) {
+      return new Want(other, itsSlot, other.round(), itsRefusals, held, keyHash, copied, this);
+    }
+  }
+
+  private final Loop loop;
+  private final Router router;
+  private final Retries retries;
+  private final RetryWindow retryWindow;
+  private final CopyTable copies;
+  private final Counters counters;
+  private final SecondReads secondReads;
+  private final Map<Connection, KeysCall> toHelpers = new HashMap<>();
+  private final LargeValues<Connection, Want> largeValues = new LargeValues<>();
+  private final Runnable flush = this::flush;
+  private final Runnable flushAfterOthers = this::flushAfterOthers;
+  private final KeysCall.Scratch scratch = new KeysCall.Scratch();
+
+  private final Queue<Runnable> untold = new ArrayDeque<>();
+  private final Queue<KeysCall> unsent = new ArrayDeque<>();
+  private boolean flushDue;
+
+  private int keysAtBackups;
+  private long lastNumber;
+  private final AtomicInteger clusterNumber = new AtomicInteger();
+
+  public Reads(Loop loop, Router router, Retries retries, CopyTable copies, Counters counters) {
+    this.loop = loop;
+    this.router = router;
+    this.retries = retries;
+    this.retryWindow = new RetryWindow(loop, retries);
+    this.copies = copies;
+    this.counters = counters;
+    this.secondReads = new SecondReads(router);
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  public Clock clock() {
+    return loop.clock();
+  }
+
+  Router router() {
+    return router;
+  }
+
+  RetryWindow retryWindow() {
+    return retryWindow;
+  }
+
+  CopyTable copies() {
+    return copies;
+  }
+
+  public Counters counters() {
+    return counters;
+  }
+
+  SecondReads secondReads() {
+    return secondReads;
+  }
+
+  KeysCall.Scratch scratch() {
+    return scratch;
+  }
+
+  /** Counts the clusters that this client has left for a successor. Any thread may ask. */
+  public int clusterNumber() {
+    return clusterNumber.get();
+  }
+
+  /** Drops the copies, and dooms the open snapshots, which may hold the old cluster's values. */
+  public void forgetCluster() {
+    clusterNumber.incrementAndGet();
+    copies.clear();
+  }
+
+  /** A positive number that this client has not used before. */
+  long nextNumber() {
+    return ++lastNumber;
+  }
+
+  /** Makes one attempt at a key or page of {@code query}, unless it has its answer by now. */
+  void route(Query<?> query, int slot, int refusals, boolean avoidOwner) {
+    if (!query.needs(slot)) {
+      return;
+    }
+    Key key = query.set().key(slot);
+    Connection owner = router.owner(key);
+    // A page has no values, so it need not wait to see whether a large one is the cause.
+    if (owner != null
+        && owner.problem() == null
+        && !avoidOwner
+        && !(owner.isMute() && query.set().pageRequest(slot) != null)) {
+      if (owner.window().isSwamped() && mustWait(owner, query)) {
+        Failure behind = new Failure(Reason.OVERLOADED, owner.address() + " is far behind");
+        holdBack(query, slot, refusals, behind);
+        return;
+      }
+      ask(owner, false, query, slot, refusals);
+      if (owner.isSlow() || owner.isMute()) {
+        askSecond(owner, query, slot);
+      }
+      return;
+    }
+    Connection backup = router.backup(key);
+    if (backup == null) {
+      router.awaitRoute(query, owner, () -> route(query, slot, refusals, false));
+    } else if (keysAtBackups >= MAX_KEYS_AT_BACKUPS) {
+      holdBack(query, slot, refusals, BACKUPS_FULL);
+    } else {
+      ask(backup, true, query, slot, refusals);
+      if (owner != null && owner.problem() != null) {
+        router.complainOf(owner, key, backup);
+      }
+    }
+  }
+
+  /** A swamped link takes only reads with a place, until none has to wait for one. */
+  private boolean mustWait(Connection swamped, Query<?> query) {
+    if (retryWindow.isCalm()) {
+      swamped.window().calmDown();
+    }
+    if (query.hasPlace() && swamped.window().hasQueue()) {
+      retryWindow.metQueue();
+    }
+    return swamped.window().isSwamped() && !query.hasPlace();
+  }
+
+  private void holdBack(Query<?> query, int slot, int refusals, Failure overload) {
+    query.obstacle = overload;
+    retryWindow.retry(query, overload, refusals, () -> route(query, slot, refusals + 1, false));
+  }
+
+  private void ask(Connection server, boolean backup, Query<?> query, int slot, int refusals) {
+    PageRequest page = query.set().pageRequest(slot);
+    if (page == null) {
+      keysAtBackups += backup ? 1 : 0;
+      call(server, backup).add(query, slot, query.set().key(slot), refusals);
+    } else {
+      Want want = new Want(query, slot, query.round(), refusals, null, 0, false, null);
+      server.start(new PageCall(this, want, page, server, backup));
+    }
+  }
+
+  /** The owner stays responsible, so a second read that fails is simply forgotten. */
+  void askSecond(Connection owner, Query<?> query, int slot) {
+    if (query.ticket != null || retryWindow.isRefusing()) {
+      return; // It would only add to the overload.
+    }
+    Key key = query.set().key(slot);
+    Connection helper =
+        query.set().pageRequest(slot) == null ? secondReads.helperFor(key, owner) : null;
+    if (helper == null) {
+      return;
+    }
+    KeysCall call = toHelpers.get(helper);
+    if (call == null || call.full()) {
+      call = sendSoon(new KeysCall(this, helper, true, router.epoch()));
+      call.markSecond();
+      toHelpers.put(helper, call);
+    }
+    call.add(query, slot, key, 0);
+  }
+
+  /** Makes the next attempt after a refusal, unless none can help. */
+  void declined(
+      Want want, Connection server, boolean backup, long mapEpoch, Refusal why, String cause) {
+    Failure failure = Failure.of(server.address(), why).causedBy(cause);
+    want.query.obstacle = failure;
+    switch (why) {
+      case WRONG_OWNER -> {
+        counters.redirects.increment();
+        router.awaitMapAfter(mapEpoch, () -> route(want.query, want.slot, want.refusals, false));
+      }
+      case OVERLOADED -> {
+        retryWindow.shed();
+        holdBack(want.query, want.slot, want.refusals, failure);
+      }
+      case UNAVAILABLE -> {
+        // An owner that is cut off from storage still answers, so it is never found silent.
+        // If its range has moved by the next attempt, it may itself be the backup.
+        Key key = want.query.set().key(want.slot);
+        retries.backOff(
+            want.refusals,
+            () ->
+                route(
+                    want.query,
+                    want.slot,
+                    want.refusals + 1,
+                    !backup && server.equals(router.owner(key))));
+      }
+      case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE -> want.query.fail(failure);
+    }
+  }
+
+  /** These keys no longer count against the bound on what backups are asked. */
+  void leftBackup(int keys) {
+    keysAtBackups -= keys;
+  }
+
+  /** Puts a key whose value was declined as large in line for its turn on the link. */
+  void awaitLarge(Connection server, Want want, int length) {
+    largeValues.add(server, want, length);
+    askForLarge(server);
+  }
+
+  /** A large value is no longer on its way, so the next may be asked for. */
+  void largeEnded(Connection server, int length) {
+    largeValues.ended(server, length);
+    loop.execute(() -> askForLarge(server)); // The connection may be going over its calls.
+  }
+
+  /** Asks for as many of the large values that wait for this server as may be on their way. */
+  private void askForLarge(Connection server) {
+    for (var next = largeValues.next(server); next != null; next = largeValues.next(server)) {
+      Want want = next.want();
+      Key key = want.needed() ? want.query.set().key(want.slot) : null;
+      if (key != null && server.equals(router.owner(key))) {
+        largeValues.started(server, next.length());
+        KeysCall call = sendSoon(new KeysCall(this, server, false, router.epoch()));
+        call.markLarge(next.length());
+        call.add(want.query, want.slot, key, want.refusals);
+      } else if (key != null) {
+        route(want.query, want.slot, want.refusals, false);
+      }
+    }
+  }
+
+  /** Makes the next attempt after one whose server went silent or away. */
+  void lost(Want want, Failure why) {
+    if (want.needed()) {
+      want.query.obstacle = why;
+      route(want.query, want.slot, want.refusals, false);
+    }
+  }
+
+  private KeysCall call(Connection connection, boolean backup) {
+    KeysCall call = connection.gathering(backup);
+    // Keys join across a change of the map, or many moves would fill the window with tiny requests.
+    if (call == null || call.full()) {
+      call = new KeysCall(this, connection, backup, router.epoch());
+      connection.gather(backup, sendSoon(call));
+    } else if (!unsent.isEmpty()) {
+      flushSoon(); // In case there was no memory for that before.
+    }
+    return call;
+  }
+
+  private KeysCall sendSoon(KeysCall call) {
+    flushSoon();
+    unsent.add(call);
+    return call;
+  }
+
+  private void flushSoon() {
+    if (!flushDue) {
+      loop.execute(flush);
+      flushDue = true;
+    }
+  }
+
+  /**
+   * Has what is sent from now on wait for the loop's other tasks, and its timers that are due. A
+   * further round begins when a reply arrives, and a busy loop is about to start new queries. They
+   * then share a message.
+   */
+  void flushLast() {
+    if (!flushDue) {
+      loop.execute(flushAfterOthers);
+      flushDue = true;
+    }
+  }
+
+  /** Sends a request that has no reply along with the next reads, and before them. */
+  void tellSoon(Connection server, Request request) {
+    untold.add(() -> server.tell(request));
+    flushLast();
+  }
+
+  private void flushAfterOthers() {
+    flushDue = false;
+    flushSoon();
+  }
+
+  private void flush() {
+    flushDue = false;
+    try {
+      while (!untold.isEmpty()) {
+        untold.remove().run();
+      }
+      toHelpers.clear();
+      for (int due = unsent.size(); due > 0; due--) {
+        unsent.remove().start();
+      }
+    } finally {
+      if (!unsent.isEmpty()) {
+        flushSoon();
+      }
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package dev.rangefence.client.routing;
+
+import dev.rangefence.client.links.Connection;
+import dev.rangefence.client.links.Connections;
+import dev.rangefence.client.operations.Retries;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.StackRoom;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.map.MapUpdate;
+import dev.rangefence.protocol.map.RangeMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the range map current.
+ *
+ * <p>The map comes as deltas from one server, the <em>source</em>. Every reply names its server's
+ * epoch, and a server that is ahead becomes the source. The delta is asked for along with the next
+ * call to it, so that a move costs no packet of its own. Unless changes are following each other
+ * closely, a request also stays open until there is a newer map. So does one for an attempt that is
+ * waiting. While attempts are parked, it also asks one server after another, in case those that it
+ * talks to are all dead or behind. The map is only ever a hint: servers check their own right.
+ */
+final class MapFollower {
+  /** A map that no server catches up with is from before the whole cluster was restored. */
+  private static final long MAX_AHEAD_NANOS = 2_000_000_000;
+
+  private static final Duration MAP_QUIET = Duration.ofSeconds(1);
+  private static final Duration REFRESH_PAUSE = Duration.ofMillis(100);
+
+  private static final Duration REPLACE_PAUSE = Duration.ofMillis(250);
+
+  private static final int REFRESHES_PER_SECOND_OPINION = 10;
+
+  /** For so long, a client that locates keys asks the same second server. */
+  private static final long SECOND_OPINION_NANOS = 10_000_000_000L;
+
+  private final List<Address> seeds;
+  private final Loop loop;
+  private final Clock clock;
+  private final Connections connections;
+  private final Retries retries;
+  private final Outages outages;
+  private final AtomicBoolean refreshDue = new AtomicBoolean();
+
+  private volatile RangeMap map = RangeMap.EMPTY;
+  private boolean running;
+  private @Nullable Connection source;
+  private long sourceEpoch;
+  private Timer quiet = Timer.NONE;
+  private Timer replacing = Timer.NONE;
+  private int firstChoice;
+  private int refreshes;
+  private List<Address> candidates;
+  private int nextCandidate;
+
+  /** An epoch of ours that every reply since then has fallen short of, or 0. */
+  private long unreachedEpoch;
+
+  private long unreachedSinceNanos;
+
+  MapFollower(
+      List<Address> seeds, Loop loop, Connections connections, Retries retries, Outages outages) {
+    this.seeds = seeds;
+    this.candidates = seeds;
+    this.loop = loop;
+    this.clock = loop.clock();
+    this.connections = connections;
+    this.retries = retries;
+    this.outages = outages;
+  }
+
+  void start(int randomChoice) {
+    firstChoice = randomChoice;
+    nextCandidate = randomChoice;
+    running = true;
+    search();
+  }
+
+  /** Any thread may ask. */
+  RangeMap map() {
+    return map;
+  }
+
+  /** Goes back to the seeds, with no map. */
+  void forget() {
+    map = RangeMap.EMPTY;
+    source = null;
+    sourceEpoch = 0;
+    unreachedEpoch = 0;
+    candidates = seeds;
+  }
+
+  /** Asks the next server in turn for its epoch. */
+  void search() {
+    connections.to(candidates.get(Math.floorMod(nextCandidate++, candidates.size()))).ping();
+  }
+
+  void searchIfNoSource() {
+    if (source == null) {
+      search();
+    }
+  }
+
+  /**
+   * For any thread. A client that only locates keys makes no calls by which it would hear of a
+   * newer map, or of its source's death, so each use is followed by a ping.
+   */
+  void refreshSoon() {
+    if (!refreshDue.get() && refreshDue.compareAndSet(false, true)) {
+      try {
+        StackRoom.require();
+        loop.execute(() -> loop.schedule(REFRESH_PAUSE, this::refresh));
+      } catch (OutOfMemoryError | StackOverflowError full) {
+        refreshDue.set(false);
+        throw full;
+      }
+    }
+  }
+
+  private void refresh() {
+    refreshDue.set(false);
+    if (!running) {
+      return;
+    }
+    if (source == null || source.problem() != null) {
+      search();
+    } else {
+      source.ping();
+      awaitMap();
+      if (++refreshes % REFRESHES_PER_SECOND_OPINION == 0) {
+        askAnother(source, firstChoice + clock.nanos() / SECOND_OPINION_NANOS);
+      }
+    }
+  }
+
+  /**
+   * A server that is cut off from the controllers answers, but its map stands still. So this asks
+   * another for its epoch, which may make that one the source.
+   */
+  void askAnother(Connection doubted, long start) {
+    Connection other = connections.firstUsable(map.servers(), start);
+    other = doubted.equals(other) ? connections.firstUsable(map.servers(), start + 1) : other;
+    if (other != null) {
+      other.ping();
+    }
+  }
+
+  /** An idle client must follow the map too, or all the servers that it knows may leave. */
+  private void replaceSourceSoon() {
+    replacing.cancel();
+    replacing = loop.schedule(REPLACE_PAUSE, this::replaceSource);
+  }
+
+  private void replaceSource() {
+    if (running && (source == null || source.problem() != null)) {
+      replaceSourceSoon();
+      search();
+    }
+  }
+
+  void onClosed(Connection connection) {
+    if (connection.equals(source)) {
+      replaceSourceSoon();
+    }
+  }
+
+  void onReached(Connection connection) {
+    if (source == null || source.problem() != null || retries.anyParked()) {
+      source = connection;
+      awaitMap();
+    }
+  }
+
+  void onEpochSeen(Connection connection, long mapEpoch) {
+    if (mapEpoch > 0 && neverCaughtUp(mapEpoch)) {
+      map = RangeMap.EMPTY;
+      unreachedEpoch = 0;
+    }
+    if (mapEpoch > map.epoch()) {
+      source = connection;
+      sourceEpoch = mapEpoch;
+      if (map.epoch() == 0 || retries.anyParked()) {
+        awaitMap();
+      } else if (quiet.equals(Timer.NONE)) {
+        awaitMapOnceQuiet();
+      }
+    }
+  }
+
+  void onSending(Connection connection) {
+    if (sourceEpoch > map.epoch() && connection.equals(source)) {
+      awaitMap();
+    }
+  }
+
+  private boolean neverCaughtUp(long serversEpoch) {
+    if (serversEpoch < unreachedEpoch) {
+      return clock.nanos() - unreachedSinceNanos > MAX_AHEAD_NANOS;
+    }
+    unreachedEpoch = 0;
+    if (serversEpoch < map.epoch()) {
+      unreachedEpoch = map.epoch();
+      unreachedSinceNanos = clock.nanos();
+    }
+    return false;
+  }
+
+  /** Asks the source for whatever follows this map. */
+  void awaitMap() {
+    if (source != null) {
+      source.awaitMap(map.epoch());
+    }
+  }
+
+  private void awaitMapOnceQuiet() {
+    quiet.cancel();
+    quiet =
+        loop.schedule(
+            MAP_QUIET,
+            () -> {
+              quiet = Timer.NONE;
+              awaitMap();
+            });
+  }
+
+  void onMapUpdate(MapUpdate update) {
+    RangeMap before = map;
+    map = before.apply(update);
+    if (quiet.equals(Timer.NONE)) {
+      awaitMap();
+    }
+    awaitMapOnceQuiet();
+    if (map.epoch() > before.epoch()) {
+      if (!update.joined().isEmpty() || !update.left().isEmpty()) {
+        onServersChanged();
+      }
+      retries.release();
+    }
+  }
+
+  private void onServersChanged() {
+    LinkedHashSet<Address> known = new LinkedHashSet<>(seeds);
+    map.servers().forEach(server -> known.add(server.address()));
+    candidates = new ArrayList<>(known);
+    connections.retain(known);
+    outages.onServersChanged(known);
+  }
+
+  void close() {
+    replacing.cancel();
+    quiet.cancel();
+    running = false;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.rangefence.client.routing;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.time.Clock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Tells an owner that is out of reach from one that is only late, and one late owner from a cluster
+ * in which many are.
+ *
+ * <p>Only an outage that lasts is complained of (L8). A server that is cold or starved also sends
+ * its readers to backups, but answers in between, and taking its ranges would only make it colder.
+ */
+public final class Outages {
+  private static final long LASTING_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long COMPLAINT_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Up to this many servers, or one in sixteen, may each have a trouble of its own. */
+  private static final int FEW = 3;
+
+  private static final int SERVERS_PER_LATE_ONE = 16;
+
+  /** From the first key that went to a backup, until the owner's next sign of life. */
+  private static final class Outage {
+    long complainAtNanos;
+    int keys;
+  }
+
+  private final Clock clock;
+  private final Map<Address, Outage> open = new HashMap<>();
+
+  /** When each server was last found slow, oldest first. */
+  private final Map<Address, Long> slow = new LinkedHashMap<>();
+
+  private int few = FEW;
+
+  Outages(Clock clock) {
+    this.clock = clock;
+  }
+
+  /**
+   * A key of {@code owner}, which has a problem, goes to a backup. Returns how many keys to
+   * complain of now, if any.
+   */
+  int countDiverted(Address owner) {
+    long nowNanos = clock.nanos();
+    Outage outage = open.get(owner);
+    if (outage == null) {
+      outage = new Outage();
+      outage.complainAtNanos = nowNanos + LASTING_NANOS;
+      open.put(owner, outage);
+    }
+    outage.keys++;
+    if (nowNanos - outage.complainAtNanos < 0) {
+      return 0;
+    }
+    int keys = outage.keys;
+    outage.keys = 0;
+    outage.complainAtNanos = nowNanos + COMPLAINT_PAUSE_NANOS;
+    return keys;
+  }
+
+  public void onSlow(Address owner) {
+    slow.remove(owner);
+    slow.put(owner, clock.nanos());
+  }
+
+  void onReached(Address server) {
+    open.remove(server);
+  }
+
+  void onServersChanged(Set<Address> known) {
+    open.keySet().retainAll(known);
+    few = Math.max(FEW, known.size() / SERVERS_PER_LATE_ONE);
+  }
+
+  /** Whether more than a few servers have been slow lately. */
+  public boolean areManySlow() {
+    long nowNanos = clock.nanos();
+    Iterator<Long> times = slow.values().iterator();
+    while (times.hasNext() && nowNanos - times.next() > MEMORY_NANOS) {
+      times.remove();
+    }
+    return slow.size() > few;
+  }
+}
