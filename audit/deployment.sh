@@ -134,7 +134,10 @@ deploy() {
     nodes+=(storage-{1,2,3})
   fi
   configure controller-{1,2,3}
-  revive "${nodes[@]}"
+  launch "${nodes[@]}"
+  await_nodes controller-{1,2,3}
+  must create
+  await_nodes "${nodes[@]}"
   [[ $store != postgres ]] || on_second postgres pg_ctl stop -m fast
   recorder users "$caches" "$gateway"
   recorder sharers "$caches"

@@ -181,8 +181,11 @@ restore_replicated_cluster() {
   expect_exit 0 quietly get probe:0
   crash "${nodes[@]}"
   erase "${nodes[@]}"
-  revive "${nodes[@]}"
-  await_nodes cache-{1,2,3} gateway-1
+  launch "${nodes[@]}"
+  await_nodes controller-{4,5,6}
+  expect_exit 3 quietly get probe:0
+  must create
+  await_nodes "${nodes[@]}" cache-{1,2,3} gateway-1
   expect_exit 1 quietly get probe:0 --timeout 30s
 
   file=$(find "$record/backups" -name '*.values' -size +1 -print -quit)

@@ -1,10 +1,13 @@
 /*
  * A cluster that is created in the place of another, while one of the old cache servers is cut off
- * and never hears of it: rules I3 and L1 of docs/protocol.md, in discrete time.
+ * and never hears of it: rules I3, I8 and L1 of docs/protocol.md, in discrete time.
  *
  * The old controllers are gone before a new one leads, since it has their addresses. The old storage
  * is gone before the new one is found, which may be much later. The old lease's term is the longest,
  * and the new cluster is set to the shortest. Drift is the subject of ownership.pml.
+ *
+ * The old storage may also be merely away, with empty nodes in its place. An operator asks for a new
+ * cluster only while the old one is not wanted, but may give up, and then want the old one back.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -31,6 +34,14 @@
 #define outlastedWords (known == GRACE)
 #endif
 
+#ifdef BUG_CREATED_UNASKED
+#define mayCreate true
+#else
+#define mayCreate asked
+#endif
+
+bool oldWanted = true;        /* by the operator */
+bool asked;                   /* the leader has a request that no look has used */
 bool oldControllers = true, oldStorage = true;
 byte left;                    /* of the old server's lease */
 
@@ -45,8 +56,17 @@ end:
   :: d_step { left > 0 -> assert(!written) }                        /* a hit */
   :: oldControllers = false
   :: oldStorage = false
-  :: d_step { !oldControllers -> leads = true; led = 0; known = 0 } /* also after an election */
-  :: d_step { leads && !oldStorage -> found = true }
+  :: d_step { !oldControllers -> leads = true; led = 0; known = 0; asked = false }
+  :: oldWanted = false
+  :: d_step { leads && !oldWanted -> asked = true }                 /* 'create' */
+  :: d_step { leads && !oldStorage && !found ->                     /* a look finds empty nodes */
+       found = mayCreate; asked = false }
+  :: d_step { leads && !found ->                                    /* it fails, or finds data */
+#ifndef BUG_REQUEST_KEPT
+       asked = false;
+#endif
+       oldWanted = true }                                           /* 'create' is refused */
+  :: d_step { found -> assert(!oldWanted) }                         /* a key reads as absent */
   :: d_step { found && outlastedTerms && outlastedWords -> written = true }
   :: d_step { left = (left > 0 -> left - 1 : 0);                    /* time passes */
        led = (leads && led < SHORTEST + GRACE -> led + 1 : led);

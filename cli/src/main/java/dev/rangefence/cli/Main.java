@@ -4,6 +4,7 @@ import dev.rangefence.bench.BenchCommand;
 import dev.rangefence.cli.admin.AcceptLossCommand;
 import dev.rangefence.cli.admin.ChurnCommand;
 import dev.rangefence.cli.admin.ControllersCommand;
+import dev.rangefence.cli.admin.CreateCommand;
 import dev.rangefence.cli.admin.DrainCommand;
 import dev.rangefence.cli.admin.LocateCommand;
 import dev.rangefence.cli.admin.MoveCommand;
@@ -44,6 +45,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           ClusterCommand.class,
+          CreateCommand.class,
           StatusCommand.class,
           GetCommand.class,
           GetAllCommand.class,

@@ -118,6 +118,9 @@ class ArchiveIT {
     Cli admin =
         cli.with("RANGEFENCE_CONNECT", controllers)
             .with("RANGEFENCE_CREDENTIALS", keyring.resolve("clients/admin"));
+    Waiting.until(
+        Duration.ofMinutes(2), () -> admin.run("status").err().contains("rangefence create"));
+    admin.ok("create");
     Waiting.until(Duration.ofMinutes(2), () -> admin.run("put", "greeting", "hello").exit() == 0);
     Waiting.until(
         Duration.ofMinutes(1), () -> admin.run("move", "greeting", "--to", "cache-3").exit() == 0);

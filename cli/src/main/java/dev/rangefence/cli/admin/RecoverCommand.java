@@ -4,7 +4,6 @@ import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.local.FolderLock;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
-import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
@@ -62,7 +61,7 @@ public final class RecoverCommand extends TargetedCommand {
     losses.settleDuring(recovering);
     // The request may have run out of time while a question was open.
     (losses.hasAsked() ? recover(admin) : recovering).join();
-    awaitOwners(admin);
+    Owners.await(admin);
     // The database may have been refused meanwhile, on the word of a cache server that rejoined.
     admin.recover().join();
     System.out.println("the controllers were rebuilt from storage" + losses.summary());
@@ -93,10 +92,5 @@ public final class RecoverCommand extends TargetedCommand {
     }
     String answer = IO.readln("Go on? [yes/no] ");
     return answer != null && List.of("y", "yes").contains(answer.strip().toLowerCase(Locale.ROOT));
-  }
-
-  /** Scripts go on to use the cluster. But it may have no cache server yet, so this may give up. */
-  private static void awaitOwners(AdminClient admin) {
-    Waiting.until(Duration.ofSeconds(10), () -> admin.status().join().unsettledRanges() == 0);
   }
 }

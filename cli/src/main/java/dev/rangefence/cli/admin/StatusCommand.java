@@ -6,6 +6,7 @@ import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.NodeState;
+import dev.rangefence.control.admin.AdminMessage.NotCreated;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.ExpiredServer;
 import dev.rangefence.control.admin.Restores;
@@ -160,7 +161,11 @@ public final class StatusCommand extends TargetedCommand {
       storage =
           target.storage().overview().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
     } catch (CompletionException e) {
-      problem = "the controllers did not answer: " + ClusterAccess.messageOf(e) + theirOwnReason();
+      String why = ClusterAccess.messageOf(e);
+      problem =
+          why.equals(NotCreated.ADVICE)
+              ? why
+              : "the controllers did not answer: " + why + theirOwnReason();
     }
   }
 

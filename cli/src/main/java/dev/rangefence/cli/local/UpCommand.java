@@ -43,6 +43,11 @@ final class UpCommand extends TargetedCommand {
   @Option(names = "--faults", description = "Put the fault proxy on every link between nodes.")
   private boolean faults;
 
+  @Option(
+      names = "--closed",
+      description = "Only start the nodes, for 'restore' or 'import' to create the cluster.")
+  private boolean closed;
+
   @Option(names = "--tls", description = "Make certificates, and require TLS and credentials.")
   private boolean tls;
 
@@ -80,10 +85,19 @@ final class UpCommand extends TargetedCommand {
     Path folder = target.folder();
     ClusterSpec wanted = spec();
     try (var _ = FolderLock.of(folder);
-        LocalCluster cluster =
-            LocalCluster.existsIn(folder) ? revive() : LocalCluster.create(folder, wanted)) {
+        LocalCluster cluster = LocalCluster.existsIn(folder) ? revive() : make(folder, wanted)) {
       describe(cluster);
     }
+    if (closed) {
+      System.out.println("No key is served until 'rangefence restore' or 'import' has finished.");
+    }
+  }
+
+  /**
+   * Only a new folder shows that a new cluster is meant: an old one may have lost its data (I8).
+   */
+  private LocalCluster make(Path folder, ClusterSpec spec) throws IOException {
+    return closed ? LocalCluster.createClosed(folder, spec) : LocalCluster.create(folder, spec);
   }
 
   private Map<Role, Integer> counts() {
@@ -137,6 +151,8 @@ final class UpCommand extends TargetedCommand {
           if (count < cluster.nodes(role).size()) {
             throw new IllegalArgumentException(
                 "the cluster has " + cluster.nodes(role) + ": shrink it with 'cluster remove'");
+          } else if (closed && count > cluster.nodes(role).size()) {
+            throw new IllegalArgumentException("with --closed, an existing folder gets no nodes");
           }
         });
     settings.entrySet().stream()
@@ -144,6 +160,10 @@ final class UpCommand extends TargetedCommand {
         .forEach(s -> cluster.set(s.role(), s.name(), s.value()));
     if (store != null) {
       cluster.setStore(store);
+    }
+    if (closed) {
+      cluster.upClosed();
+      return cluster;
     }
     Growth.up(cluster);
     for (Map.Entry<Role, Integer> count : counts().entrySet()) {

@@ -57,7 +57,7 @@ public final class ClusterMember implements ClusterTracker.Follower {
 
   /** For any thread. */
   public Optional<String> trouble() {
-    return life.agent().trouble().map(why -> tracker.trouble().orElse(why));
+    return life.agent().trouble().map(why -> tracker.trouble().or(tracker::vacancy).orElse(why));
   }
 
   @Override

@@ -192,7 +192,11 @@ public final class Controller {
         .map(this::advise)
         .or(() -> Optional.ofNullable(replica.status().trouble()))
         .or(() -> Optional.of("no controller leads").filter(_ -> replica.leader().isEmpty()))
-        .or(() -> Optional.ofNullable(witness).map(StorageWitness::waitingFor));
+        .or(() -> Optional.ofNullable(witness).map(StorageWitness::waitingFor))
+        .or(() ->
+            Optional.of("there is no cluster yet: the controller at %s says what it waits for")
+                .filter(_ -> onDisk == null)
+                .map(text -> text.formatted(leaderHint())));
   }
 
   private String advise(Halt halt) {
@@ -207,8 +211,9 @@ public final class Controller {
   }
 
   /**
-   * Whether all that is wrong is that there is no cluster yet, for want of storage. Such a
-   * controller counts as ready, since storage may be started only after it is. For any thread.
+   * Whether all that is wrong is that there is no cluster yet, for want of storage or of an
+   * operator's word. Such a controller counts as ready, since those may come only after it is. For
+   * any thread.
    */
   public boolean awaitsFirstStorage() {
     boolean founding = witnesses.equals(soleFounder) || replica.leader().isPresent();
@@ -220,7 +225,8 @@ public final class Controller {
   /** Whether nothing is granted until somebody acts. For any thread. */
   boolean awaitsOperator() {
     Halt halt = halt();
-    return halt != null && halt != Halt.REBUILDING;
+    StorageWitness leading = witness;
+    return halt == null ? leading != null && leading.awaitsWord() : halt != Halt.REBUILDING;
   }
 
   private @Nullable Halt halt() {
@@ -310,6 +316,8 @@ public final class Controller {
       return completedFuture(recover(confirmed, leading, halt));
     } else if (leading == null) {
       return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
+    } else if (request instanceof AdminMessage.Create word && halt == null) {
+      return completedFuture(create(word, leading));
     } else if (request instanceof AdminMessage.ListExpired) {
       return completedFuture(new AdminMessage.Expired(expired.list(machine.state())));
     } else if (request instanceof SetController change) {
@@ -321,6 +329,8 @@ public final class Controller {
       return completedFuture(new NotYet("an earlier owner may still be serving", false));
     } else if (leader != null) {
       return leader.handle(request);
+    } else if (leading.awaitsWord()) {
+      return completedFuture(new AdminMessage.NotCreated());
     }
     AdminMessage onLoss =
         request instanceof AdminMessage.AcceptLoss accept
@@ -333,6 +343,20 @@ public final class Controller {
         halt == null
             ? new NotYet(String.valueOf(leading.waitingFor()), false)
             : new Refused(advise(halt)));
+  }
+
+  private AdminMessage create(AdminMessage.Create word, StorageWitness leading) {
+    String waitingFor = leading.waitingFor();
+    if (leading.awaitsWord()) {
+      leading.create(word);
+      return new NotYet("the cluster is being created", true);
+    } else if (waitingFor != null) {
+      return new NotYet(waitingFor, false);
+    }
+    return machine.state().restoring() == word.closed()
+        ? new AdminMessage.Done()
+        : new Refused(
+            "there is a cluster already, which is " + (word.closed() ? "open" : "closed"));
   }
 
   private AdminMessage recover(

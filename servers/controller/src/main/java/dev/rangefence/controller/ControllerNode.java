@@ -2,7 +2,6 @@ package dev.rangefence.controller;
 
 import dev.rangefence.controller.witness.StorageNodeSurvey;
 import dev.rangefence.controller.witness.StorageSurvey;
-import dev.rangefence.controller.witness.StrandedNodes;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.time.Loop;
@@ -39,7 +38,6 @@ public final class ControllerNode implements RunningNode {
   private final Loop loop;
   private final Store store;
   private final Controller controller;
-  private final StrandedNodes stranded;
   private final @Nullable Placement placement;
 
   private ControllerNode(
@@ -53,7 +51,6 @@ public final class ControllerNode implements RunningNode {
     this.loop = host.newLoop("controller");
     this.store = storage.open(loop);
     Affiliation affiliation = host.network().affiliation();
-    this.stranded = StrandedNodes.watch(affiliation, loop.clock());
     StorageNodeSurvey nodes =
         new StorageNodeSurvey(
             affiliation,
@@ -124,7 +121,6 @@ public final class ControllerNode implements RunningNode {
         "controller", () -> node.controller.trouble().filter(_ -> !unfounded.getAsBoolean()));
     host.addHealthNote(
         "controller", () -> node.controller.trouble().filter(_ -> unfounded.getAsBoolean()));
-    host.addHealthCheck("cluster", node.stranded::trouble);
     if (node.store instanceof RestorableStore database) {
       host.addHealthCheck("database", () -> database.gate().problem());
     }
@@ -165,7 +161,6 @@ public final class ControllerNode implements RunningNode {
 
   private boolean awaitsOperator() {
     return controller.awaitsOperator()
-        || stranded.trouble().isPresent()
         || (placement != null && placement.awaitsOperator())
         || (store instanceof RestorableStore database
             && database.gate().ruling() instanceof Ruling.Closed closed

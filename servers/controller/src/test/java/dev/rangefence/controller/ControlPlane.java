@@ -85,6 +85,7 @@ final class ControlPlane {
     IntStream.rangeClosed(1, servers).forEach(i -> startOwner("cache-" + i));
     SimProcess operator = world.process("operator", Role.CLIENT);
     admin = new AdminClient(operator, operator.loop(), addresses());
+    await(admin.create(false));
     settle(Duration.ofSeconds(10));
     owners.values().forEach(owner -> owner.events.clear());
   }

@@ -83,6 +83,9 @@ class FallbackTest extends Story {
   void everyRangeOfAnInterruptedDrainTakesWritesAgain(Class<?> last) {
     List<Long> positions = Interval.ALL.divide(64).stream().map(Interval::middle).toList();
     cluster.world.wires().onNext(last::isInstance, this::killControllers);
+    for (Owner target : List.of(b, c)) { // Or the drain may end before the controllers do.
+      cluster.world.wires().holdAt(target.name(), "*", LeaseMessage.Installed.class::isInstance);
+    }
     cluster.admin.drain(a.name());
     cluster.runFor(seconds(1));
     assertThat(positions)

@@ -253,20 +253,6 @@ class WitnessTest extends Story {
   }
 
   @Test
-  void emptyNodesFoundNoClusterWhileACacheServerRemembersOthers() {
-    StorageNodeSurvey survey = new StorageNodeSurvey(new Affiliation(), a.process.clock(), 1);
-    report(survey, "spare", List.of());
-    survey.admits(
-        Peer.trusted("simulated", "cache-1", Role.CACHE),
-        new PlacementMessage.Remembered(List.of(SimWorld.addressOf("storage-1"))));
-    cluster.runFor(seconds(1));
-    assertThat(survey.survey(null)).isCompletedExceptionally();
-
-    report(survey, "storage-1", List.of());
-    assertThat(survey.survey(null)).isCompletedWithValue(new StorageSurvey.Finding(null, false));
-  }
-
-  @Test
   void storageNodesWithDataButNoIdAreNeverTakenForNewStorage() {
     StorageNodeSurvey survey = new StorageNodeSurvey(new Affiliation(), a.process.clock(), 1);
     List<NodeReport.ReplicaReport> replicas =

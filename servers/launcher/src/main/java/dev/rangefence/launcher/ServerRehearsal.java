@@ -1,9 +1,16 @@
 package dev.rangefence.launcher;
 
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.NettyNetwork;
+import dev.rangefence.net.Security;
 import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -45,16 +52,24 @@ final class ServerRehearsal {
         "8");
     start("storage", freeAddress(), "--data", path("storage"));
     start("cache", cache, "--memory", "16m");
+    Security admin = new TlsFolder(folder.resolve("keys/clients/admin")).forClient();
+    create(admin);
     try (RangefenceClient client =
-        RangefenceClient.builder(cache)
-            .security(new TlsFolder(folder.resolve("keys/clients/admin")).forClient())
-            .writeTimeout(PATIENCE)
-            .build()) {
+        RangefenceClient.builder(cache).security(admin).writeTimeout(PATIENCE).build()) {
       client
           .putAsync(Key.of("key"), Bytes.utf8("value"))
           .thenCompose(_ -> client.getAllAsync(List.of(Key.of("key"), Key.of("absent"))))
           .exceptionally(_ -> List.of())
           .join();
+    }
+  }
+
+  private void create(Security security) {
+    Network network = new NettyNetwork(new Identity("", "admin", Role.CLIENT), security);
+    try (Loops loops = new Loops("admin", 1);
+        AdminClient admin =
+            new AdminClient(network, loops.list().getFirst(), List.of(Address.parse(controller)))) {
+      admin.create(false).exceptionally(_ -> null).join();
     }
   }
 

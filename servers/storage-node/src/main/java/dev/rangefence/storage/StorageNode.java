@@ -82,7 +82,7 @@ public final class StorageNode implements RunningNode {
         new ControllerLogWitness(
             settings.folder(), host.network(), first, workers, server::controllers);
     tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
-    host.addHealthCheck("cluster", tracker::trouble);
+    host.addHealthCheck("cluster", () -> tracker.trouble().or(tracker::vacancy));
     host.addHealthCheck("replicas", server::trouble);
     host.addHealthNote("witness", server::witnessTrouble);
   }

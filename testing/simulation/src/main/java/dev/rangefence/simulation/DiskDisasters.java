@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,11 @@ public final class DiskDisasters {
   /** The same with new cache servers, so that no process knows of the longer term. */
   public static @Nullable String failureWithNewServersAndAShorterTerm(long seed) {
     return failureOf(seed, run -> run.recreateBesideAnOldServer(true, true));
+  }
+
+  /** For nodes that start on empty folders, which nobody has meant to be a new cluster (I8). */
+  public static @Nullable String failureWithUnmountedDisks(long seed) {
+    return failureOf(seed, DiskDisasters::startWithoutDisks);
   }
 
   private static @Nullable String failureOf(long seed, Consumer<DiskDisasters> story) {
@@ -239,6 +245,32 @@ public final class DiskDisasters {
     awaitService();
   }
 
+  /** An operator may ask for a new cluster while there is no storage, and give up. */
+  private void startWithoutDisks() {
+    awaitService();
+    List<String> nodes =
+        Stream.concat(cluster.controllers.stream(), cluster.storage.stream()).toList();
+    List<String> caches = cluster.caches.stream().filter(_ -> random.nextInt(4) > 0).toList();
+    nodes.forEach(cluster::kill);
+    caches.forEach(cluster::kill);
+    Runnable mount = cluster.unmountDisks();
+    cluster.controllers.forEach(cluster::start);
+    cluster.controllers.forEach(this::setClock);
+    if (random.nextBoolean()) {
+      admin.withTimeout(Duration.ofSeconds(2)).create(false);
+    }
+    run(2500);
+    cluster.storage.forEach(cluster::start);
+    caches.forEach(cluster::start);
+    run(6000 + random.nextInt(9000));
+
+    nodes.forEach(cluster::kill);
+    mount.run();
+    nodes.forEach(cluster::start);
+    cluster.controllers.forEach(this::setClock);
+    awaitService();
+  }
+
   private List<Long> logEnds() {
     return CONTROLLER_GROUPS.stream().map(name -> cluster.raft.group(name).end().index()).toList();
   }
@@ -258,6 +290,7 @@ public final class DiskDisasters {
     cluster.replaceDisks();
     counters.forEach(Counter::forgetAcknowledged);
     cluster.storage.forEach(cluster::start);
+    cluster.create();
   }
 
   /** A successor is known by the controllers' wall clocks, so here those roughly agree (I3). */

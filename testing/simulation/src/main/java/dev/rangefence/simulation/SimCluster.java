@@ -113,6 +113,15 @@ final class SimCluster {
     cacheSettings = shape == null ? drawCacheSettings(random) : shape.cache();
     echoChance = shape == null && random.nextBoolean() ? 0.2 : 0;
     Stream.of(controllers, storage, caches).flatMap(List::stream).forEach(this::start);
+    create();
+  }
+
+  /** Runs an operator's command that founds the cluster, however long the nodes take (I8). */
+  void create() {
+    SimProcess founder = world.process("founder", Role.CLIENT);
+    new AdminClient(founder, founder.loop(), controllerAddresses())
+        .withTimeout(Duration.ofHours(1))
+        .create(false);
   }
 
   private static ControllerSettings drawControllerSettings(RandomGenerator random) {
@@ -198,6 +207,22 @@ final class SimCluster {
     labels.clear();
     raft = new FakeRaft(observer.newLoop(), disk.resolve("anew"));
     oracle = new Oracle(tally, this::checkOwners);
+  }
+
+  /**
+   * As {@link #replaceDisks}, but the result puts the old ones back, with every node down again.
+   */
+  Runnable unmountDisks() {
+    Map<String, ClusterId> oldLabels = new LinkedHashMap<>(labels);
+    FakeRaft oldRaft = raft;
+    Oracle oldOracle = oracle;
+    replaceDisks();
+    return () -> {
+      labels.clear();
+      labels.putAll(oldLabels);
+      raft = oldRaft;
+      oracle = oldOracle;
+    };
   }
 
   Stream<String> controllerTroubles() {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Restored, wiped and re-created clusters keep the promises, and do not without rules I1 to I6. */
+/** Restored, wiped and re-created clusters keep the promises, and do not without rules I1 to I8. */
 class DiskDisastersTest {
   private static final int SEEDS = Integer.getInteger("seeds", 60);
 
@@ -151,6 +151,25 @@ class DiskDisastersTest {
         "SINGLE_OWNER",
         "controller.witness.StorageWitness",
         "hasOutlastedEarlierLeases",
+        code -> code.iconst_1().ireturn());
+  }
+
+  @Test
+  void nodesThatStartWithoutTheirDisksAnswerNothing() {
+    assertThat(
+            LongStream.rangeClosed(1, SEEDS / 4)
+                .parallel()
+                .mapToObj(DiskDisasters::failureWithUnmountedDisks))
+        .containsOnlyNulls();
+  }
+
+  @Test
+  void withNoWordNeededNodesWithoutTheirDisksCallEveryKeyAbsent() {
+    assertCaught(
+        "failureWithUnmountedDisks",
+        "gave the old",
+        "controller.witness.StorageWitness",
+        "isWord",
         code -> code.iconst_1().ireturn());
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Like {@link #temporary(ClusterSpec)}, under a name that another cluster may have too. */
   public static LocalCluster temporary(String name, ClusterSpec spec) {
+    return temporary(name, spec, LocalCluster::found);
+  }
+
+  /** Like {@link #temporary(ClusterSpec)}, but leaves the founding to a restore or an import. */
+  public static LocalCluster temporaryClosed(ClusterSpec spec) {
+    return temporary(Layout.newName(), spec, LocalCluster::upClosed);
+  }
+
+  private static LocalCluster temporary(
+      String name, ClusterSpec spec, Consumer<LocalCluster> start) {
     PortClaim ports = PortClaim.any(Layout.portsFor(spec) + SPARE_PORTS);
     try {
       Path folder = Files.createTempDirectory("rangefence-").toRealPath();
@@ -78,7 +89,7 @@ public final class LocalCluster implements AutoCloseable {
           new LocalCluster(folder, Layout.plan(name, spec, ports.port(0)), temporary);
       try {
         furnish(folder, cluster.layout);
-        cluster.up();
+        start.accept(cluster);
       } catch (IOException | RuntimeException e) {
         cluster.close();
         throw e;
@@ -92,6 +103,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a new cluster that outlives this process, and returns once reads and writes work. */
   public static LocalCluster create(Path folder, ClusterSpec spec) throws IOException {
+    return create(folder, spec, LocalCluster::found);
+  }
+
+  /** Like {@link #create(Path, ClusterSpec)}, but leaves the founding to a restore or an import. */
+  public static LocalCluster createClosed(Path folder, ClusterSpec spec) throws IOException {
+    return create(folder, spec, LocalCluster::upClosed);
+  }
+
+  private static LocalCluster create(Path folder, ClusterSpec spec, Consumer<LocalCluster> start)
+      throws IOException {
     try (PortClaim claim = PortClaim.lowest(Layout.portsFor(spec) + SPARE_PORTS)) {
       Layout layout =
           Layout.plan(
@@ -100,7 +121,7 @@ public final class LocalCluster implements AutoCloseable {
       furnish(folder, layout);
       LocalCluster cluster = open(folder);
       try {
-        cluster.up();
+        start.accept(cluster);
       } catch (RuntimeException e) {
         // Half a cluster is of no use to anybody, and would hold its ports.
         FolderProcess.killAll(cluster.allProcesses());
@@ -135,12 +156,32 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Starts whatever is down, and returns once reads and writes work. */
+  /** Starts whatever is down, and returns once reads and writes work. It founds no cluster. */
   public void up() {
+    Readiness.await(this, startWhatIsDown());
+  }
+
+  /** Like {@link #up}, but gives the word to found a cluster if the nodes have none (I8). */
+  public void found() {
+    List<LocalNode> started = startWhatIsDown();
+    if (!Readiness.isCreated(this, started)) {
+      Readiness.create(this, started);
+    }
+    Readiness.await(this, started);
+  }
+
+  /** Starts whatever is down, and returns once a restore or an import can fill the cluster. */
+  public void upClosed() {
+    if (Readiness.isCreated(this, startWhatIsDown()) && !admin().isRestoring().join()) {
+      throw new ClusterException("the nodes are up, but they have a cluster that is open already");
+    }
+  }
+
+  private List<LocalNode> startWhatIsDown() {
     startProxy();
     List<LocalNode> down = nodes().stream().filter(node -> !node.isRunning()).toList();
     down.forEach(LocalNode::start);
-    Readiness.await(this, down);
+    return down;
   }
 
   /** Stops every process, and keeps the data. */

@@ -160,10 +160,10 @@ public final class LocalNode {
     return liveState() == NodeState.UP;
   }
 
-  /** Whether it says that only an operator's 'recover' will make it ready. */
-  boolean awaitsRecovery() {
+  /** Whether its {@code /health} has these words. */
+  boolean says(String words) {
     try {
-      return health().contains("'rangefence recover'");
+      return health().contains(words);
     } catch (IOException silent) {
       return false;
     }
@@ -172,14 +172,24 @@ public final class LocalNode {
   private NodeState liveState() {
     NodeState state = state();
     if (state == NodeState.DOWN) {
-      throw new ClusterException(
-          name()
-              + " did not start: "
-              + process.lastWords().replaceFirst("^rangefence: ", "")
-              + "\nIts log is "
-              + log());
+      throw didNotStart();
     }
     return state;
+  }
+
+  void requireRunning() {
+    if (!isRunning()) {
+      throw didNotStart();
+    }
+  }
+
+  private ClusterException didNotStart() {
+    return new ClusterException(
+        name()
+            + " did not start: "
+            + process.lastWords().replaceFirst("^rangefence: ", "")
+            + "\nIts log is "
+            + log());
   }
 
   ClusterException notReady() {

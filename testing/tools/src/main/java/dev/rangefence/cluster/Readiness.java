@@ -3,6 +3,7 @@ package dev.rangefence.cluster;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.control.admin.AdminMessage.NotCreated;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.Key;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Waits until a local cluster works, and says what is missing if it never does. */
@@ -29,6 +31,33 @@ final class Readiness {
     this.cluster = cluster;
   }
 
+  /** Waits until the controllers know, and until every node that was started answers. */
+  static boolean isCreated(LocalCluster cluster, List<LocalNode> started) {
+    started.forEach(node -> node.awaitAnswer(LIMIT));
+    return watch(cluster, started, cluster.admin().withTimeout(LIMIT).isCreated());
+  }
+
+  static void create(LocalCluster cluster, List<LocalNode> started) {
+    watch(cluster, started, cluster.admin().withTimeout(LIMIT).create(false));
+  }
+
+  /** Waits for an answer of the controllers, but no longer once it is clear that none will come. */
+  private static <T> T watch(
+      LocalCluster cluster, List<LocalNode> started, CompletableFuture<T> answer) {
+    Waiting.until(
+        LIMIT,
+        () -> {
+          started.forEach(LocalNode::requireRunning);
+          requireNoRecovery(cluster);
+          return answer.isDone();
+        });
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      throw new ClusterException("the nodes are up, but " + ClusterAccess.messageOf(e), e);
+    }
+  }
+
   static void await(LocalCluster cluster, List<LocalNode> started) {
     List<LocalNode> pending = new ArrayList<>(started);
     Waiting.until(
@@ -36,6 +65,7 @@ final class Readiness {
         () -> {
           pending.removeIf(LocalNode::isReady);
           requireNoRecovery(cluster);
+          requireCreated(cluster);
           return pending.isEmpty() || awaitsOperator(pending.getFirst());
         });
     if (!pending.isEmpty()) {
@@ -54,8 +84,15 @@ final class Readiness {
   /** An empty controller counts as ready until storage reports, so this asks them all each time. */
   private static void requireNoRecovery(LocalCluster cluster) {
     List<LocalNode> controllers = cluster.nodes(Role.CONTROLLER);
-    if (!controllers.isEmpty() && controllers.stream().allMatch(LocalNode::awaitsRecovery)) {
+    if (!controllers.isEmpty()
+        && controllers.stream().allMatch(node -> node.says("'rangefence recover'"))) {
       throw controllers.getFirst().notReady();
+    }
+  }
+
+  private static void requireCreated(LocalCluster cluster) {
+    if (cluster.nodes(Role.CONTROLLER).stream().anyMatch(node -> node.says(NotCreated.ADVICE))) {
+      throw new ClusterException("the nodes are up, but " + NotCreated.ADVICE);
     }
   }
 
@@ -73,6 +110,7 @@ final class Readiness {
     } catch (CompletionException e) {
       missing = ClusterAccess.messageOf(e);
       requireNoRecovery(cluster);
+      requireCreated(cluster);
       if (missing.contains(Restores.UNFINISHED)) {
         throw new ClusterException("the nodes are up, but " + missing, e);
       }

@@ -53,11 +53,6 @@ public final class PlacementCaller implements AutoCloseable {
         });
   }
 
-  /** Sends {@code news} to every controller, and waits for none. */
-  public void tellAll(PlacementMessage news, Duration timeout) {
-    controllers().forEach(controller -> caller.call(controller, news, timeout));
-  }
-
   /** The controllers last heard of, and those known from the start. */
   public List<Address> controllers() {
     return known.and(seeds);

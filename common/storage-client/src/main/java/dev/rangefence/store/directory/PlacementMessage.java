@@ -103,10 +103,7 @@ public sealed interface PlacementMessage {
   @Tag(17)
   record Reconciling(Reconciliation state) implements PlacementMessage {}
 
-  /**
-   * Tells a controller that has turned a witness away where that process knew storage to be. One
-   * with no cluster yet founds none until those nodes have reported (I2).
-   */
+  /** Cache servers of release 0.3.2 send it, and it is ignored. */
   @Tag(18)
   record Remembered(List<Address> storageNodes) implements PlacementMessage {}
 

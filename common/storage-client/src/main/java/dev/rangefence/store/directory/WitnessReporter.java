@@ -1,12 +1,9 @@
 package dev.rangefence.store.directory;
 
-import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.directory.PlacementMessage.Marks;
-import dev.rangefence.store.directory.PlacementMessage.NotLeader;
 import dev.rangefence.store.directory.PlacementMessage.Promises;
 import dev.rangefence.store.directory.PlacementMessage.Receipt;
-import dev.rangefence.store.directory.PlacementMessage.Remembered;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,7 +36,6 @@ public final class WitnessReporter implements AutoCloseable {
   private @Nullable Receipt receipt;
   private volatile long answeredNanos;
   private volatile boolean closed;
-  private volatile List<Address> storageNodes = List.of();
 
   private WitnessReporter(Witness witness, PlacementCaller placement, Loop loop, Duration pause) {
     this.witness = witness;
@@ -59,11 +55,6 @@ public final class WitnessReporter implements AutoCloseable {
     WitnessReporter reporter = new WitnessReporter(witness, placement, loop, pause);
     loop.execute(reporter::report);
     return reporter;
-  }
-
-  /** Names some of the storage nodes that this process uses. Any thread may call it. */
-  public void remember(List<Address> nodes) {
-    storageNodes = nodes;
   }
 
   /** Says so if this witness cannot report. For any thread. */
@@ -96,11 +87,6 @@ public final class WitnessReporter implements AutoCloseable {
             marks.forEach(mark -> reported.put(mark.group(), mark));
             keep(promises);
           } else {
-            if (reply instanceof NotLeader turnedAway
-                && turnedAway.leader() == null
-                && !storageNodes.isEmpty()) {
-              placement.tellAll(new Remembered(storageNodes), TIMEOUT);
-            }
             loop.schedule(RETRY_PAUSE, this::report);
           }
         });

@@ -73,10 +73,6 @@ final class ReplicatedOpener implements Store.Opener {
 
   private synchronized void share(PlacementMessage.Routes page) {
     open.keySet().forEach(store -> store.learn(page));
-    if (reporter != null) {
-      reporter.remember(
-          page.groups().stream().flatMap(group -> group.members().stream()).distinct().toList());
-    }
   }
 
   private void stopReporting() {

@@ -25,7 +25,6 @@ public final class Affiliation {
   private volatile boolean adopting = true;
   private volatile SignOfLife signOfLife = SignOfLife.NONE;
   private Consumer<ClusterId> disk = unused -> {};
-  private volatile Consumer<Peer> strangers = unused -> {};
   private boolean fixed;
 
   /**
@@ -52,20 +51,7 @@ public final class Affiliation {
     return controllers;
   }
 
-  /** Names who is told, on any thread, each time that a member of another cluster asks. */
-  public void onStranger(Consumer<Peer> listener) {
-    strangers = listener;
-  }
-
-  ClusterQuery.Member answer(Peer caller) {
-    ClusterId ours = id;
-    if (ours != null && caller.clusterId() != null && !ours.equals(caller.clusterId())) {
-      strangers.accept(caller);
-    }
-    return describe();
-  }
-
-  private synchronized ClusterQuery.Member describe() {
+  synchronized ClusterQuery.Member describe() {
     return new ClusterQuery.Member(id, signOfLife);
   }
 

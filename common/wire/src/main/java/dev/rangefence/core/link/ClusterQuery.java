@@ -15,7 +15,7 @@ public sealed interface ClusterQuery {
           .withMaxFrameBytes(16 << 10);
 
   static void serve(Server server, Loop loop, Affiliation affiliation) {
-    server.answer(PROTOCOL, loop, (caller, request) -> completedFuture(affiliation.answer(caller)));
+    server.answer(PROTOCOL, loop, (caller, request) -> completedFuture(affiliation.describe()));
   }
 
   @Tag(1)

@@ -75,6 +75,7 @@ public final class ClusterTracker implements AutoCloseable {
   private Timer next = Timer.NONE;
   private boolean closed;
   private volatile @Nullable String trouble;
+  private volatile boolean vacant;
 
   /** Starts to ask {@code seeds}, which are controllers or cache servers. From any thread. */
   public ClusterTracker(Network network, Loop loop, List<Address> seeds, Follower follower) {
@@ -97,6 +98,15 @@ public final class ClusterTracker implements AutoCloseable {
   /** Why this process cannot work with what is at its addresses, if so. For any thread. */
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble);
+  }
+
+  /** Says so if this process has no cluster because the nodes that answer have none. Any thread. */
+  public Optional<String> vacancy() {
+    return vacant && affiliation.id() == null
+        ? Optional.of(
+            "the nodes at %s belong to no cluster yet. A new cluster waits for 'rangefence create', and 'rangefence status' says more"
+                .formatted(seeds))
+        : Optional.empty();
   }
 
   @Override
@@ -152,6 +162,7 @@ public final class ClusterTracker implements AutoCloseable {
   /** Acts on a count of all known addresses. */
   private void judge(Count count) {
     Map<ClusterId, Integer> votes = count.votes;
+    vacant = count.answered && votes.isEmpty();
     ClusterId ours = affiliation.id();
     int most = votes.values().stream().max(Integer::compare).orElse(0);
     List<ClusterId> leading =
@@ -231,6 +242,7 @@ public final class ClusterTracker implements AutoCloseable {
     private final Map<Address, ClusterQuery.Member> answers = new LinkedHashMap<>();
     private final Map<ClusterId, Integer> votes = new LinkedHashMap<>();
     private int open;
+    private boolean answered;
     private boolean rejected;
     private boolean over;
 
@@ -267,6 +279,7 @@ public final class ClusterTracker implements AutoCloseable {
     private void onReply(Address from, @Nullable ClusterQuery reply, @Nullable Throwable failure) {
       CallFailure call = failure == null ? null : CallFailure.in(failure);
       rejected |= call != null && call.kind() == CallFailure.Kind.REJECTED;
+      answered |= reply != null;
       if (reply instanceof ClusterQuery.Member member && member.cluster() != null) {
         answers.put(from, member);
         int agreeing = votes.merge(member.cluster(), 1, Integer::sum);

@@ -76,6 +76,11 @@ final class ClusterFollower implements ClusterTracker.Follower {
     return tracker == null ? Optional.empty() : tracker.trouble();
   }
 
+  /** Says so if the client's addresses lead to no cluster yet. */
+  Optional<String> vacancy() {
+    return tracker == null ? Optional.empty() : tracker.vacancy();
+  }
+
   void close() {
     watch.cancel();
     if (tracker != null) {

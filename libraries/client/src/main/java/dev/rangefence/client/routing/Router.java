@@ -192,6 +192,10 @@ public final class Router implements ConnectionListener {
     if (strangers.isPresent()) {
       return new Failure(Reason.DENIED, strangers.get());
     }
+    Optional<String> vacancy = cluster.vacancy();
+    if (vacancy.isPresent()) {
+      return new Failure(Reason.UNAVAILABLE, vacancy.get());
+    }
     Failure problem = owner == null ? null : owner.problem();
     for (int i = 0; problem == null && map().epoch() == 0 && i < seeds.size(); i++) {
       problem = connections.problemAt(seeds.get(i));

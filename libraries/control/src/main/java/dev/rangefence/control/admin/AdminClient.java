@@ -78,6 +78,20 @@ public final class AdminClient implements AutoCloseable {
     return ask(new GetStatus(), Status.class).thenApply(Status::status);
   }
 
+  /** Whether there is a cluster. It waits while storage has yet to show that there is none. */
+  public CompletableFuture<Boolean> isCreated() {
+    return ask(new GetStatus(), AdminMessage.class).thenApply(Status.class::isInstance);
+  }
+
+  /**
+   * Founds a cluster on empty nodes (I8), unless there is one that is as open as was asked for.
+   *
+   * @param closed whether the cluster is to be loaded before it answers applications
+   */
+  public CompletableFuture<Void> create(boolean closed) {
+    return order(new AdminMessage.Create(closed));
+  }
+
   /** The cache servers that {@link #status} no longer lists, because their leases ran out. */
   public CompletableFuture<List<ExpiredServer>> expiredServers() {
     return ask(new AdminMessage.ListExpired(), AdminMessage.Expired.class)
@@ -180,8 +194,12 @@ public final class AdminClient implements AutoCloseable {
   /** Finds out whether the database lacks acknowledged commits (H3, H6), and changes nothing. */
   public CompletableFuture<Optional<AdminMessage.Loss>> loss() {
     return ask(new AdminMessage.AcceptLoss(0), AdminMessage.class)
-        .thenApply(reply ->
-            reply instanceof AdminMessage.Loss loss ? Optional.of(loss) : Optional.empty());
+        .thenApply(reply -> {
+          if (reply instanceof AdminMessage.NotCreated) {
+            throw new AdminException(Kind.REFUSED, AdminMessage.NotCreated.ADVICE);
+          }
+          return reply instanceof AdminMessage.Loss loss ? Optional.of(loss) : Optional.empty();
+        });
   }
 
   /** Gives up what {@link #loss} found. It is refused if the database has been replaced since. */
@@ -274,6 +292,8 @@ public final class AdminClient implements AutoCloseable {
           retry(reason);
         }
         case Refused(String reason) -> fail(Kind.REFUSED, reason);
+        case AdminMessage.NotCreated _ when !replyType.isInstance(reply) ->
+            fail(Kind.REFUSED, AdminMessage.NotCreated.ADVICE);
         case AdminMessage.Loss _ when !replyType.isInstance(reply) ->
             fail(Kind.REFUSED, "the database has changed since its loss was shown; look again");
         default -> {

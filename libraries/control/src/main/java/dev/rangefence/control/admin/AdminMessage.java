@@ -115,6 +115,23 @@ public sealed interface AdminMessage {
   @Tag(39)
   record Unsound(boolean empty) implements AdminMessage {}
 
+  /**
+   * An operator's word to found a cluster on empty storage (I8). It counts for one look at storage,
+   * and gets {@link Done} once the cluster works.
+   *
+   * @param closed whether the cluster is to be loaded before it answers applications
+   */
+  @Tag(13)
+  record Create(boolean closed) implements AdminMessage {}
+
+  /** The controllers and all the storage that they hear are empty, and wait for {@link Create}. */
+  @Tag(41)
+  record NotCreated() implements AdminMessage {
+    public static final String ADVICE =
+        "no cluster has been created on these nodes. For a new one run 'rangefence create', or"
+            + " 'restore' or 'import'. If there was a cluster here, bring back its storage instead";
+  }
+
   @Tag(32)
   record Done() implements AdminMessage {}
 

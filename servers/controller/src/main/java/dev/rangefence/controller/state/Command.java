@@ -84,7 +84,14 @@ public sealed interface Command {
   @Tag(12)
   record TakeFloor() implements Command {}
 
-  /** Gives the cluster its id, unless it has one (I1). */
+  /** Founds a cluster on empty storage, unless there is one. Only an operator asks for it (I8). */
+  @Tag(23)
+  record Create(ClusterId cluster, boolean closed) implements Command {}
+
+  /**
+   * Gives the controllers the id of storage that is in use, unless they have one (I1). Only logs
+   * from before {@link Create} have {@code storageIsNew}.
+   */
   @Tag(13)
   record Identify(ClusterId cluster, boolean storageIsNew) implements Command {}
 

@@ -252,6 +252,7 @@ public final class ControllerState {
     effects = new Effects();
     switch (command) {
       case Command.Begin(int count, boolean sharder) -> begin(count, sharder);
+      case Command.Create create -> create(create);
       case Command.Identify identify -> identify(identify);
       case Command.Reset reset -> reset(reset);
       case Command.SetHalt(Halt halt) ->
@@ -303,6 +304,13 @@ public final class ControllerState {
 
   private void admit(Instance instance, CommitMark mark) {
     database = new Instance(instance.id(), instance.lineage(), database.mark().max(mark));
+  }
+
+  private void create(Command.Create create) {
+    if (witnessState.cluster() == null) {
+      identify(new Command.Identify(create.cluster(), true));
+      restoring = create.closed();
+    }
   }
 
   private void identify(Command.Identify identify) {

@@ -3,7 +3,6 @@ package dev.rangefence.controller.witness;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.controller.state.WitnessState;
-import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Peer;
@@ -14,8 +13,6 @@ import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,16 +36,12 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
 
   private static final int MAX_NODES = 4096;
 
-  private record Heard(
-      @Nullable ClusterId cluster, boolean hasReplicas, Address address, long atNanos) {}
+  private record Heard(@Nullable ClusterId cluster, boolean hasReplicas, long atNanos) {}
 
   private final Affiliation affiliation;
   private final Clock clock;
   private final int initialNodes;
   private final Map<String, Heard> heard = new TreeMap<>();
-
-  /** The storage nodes that running cache servers of an earlier cluster have used. */
-  private final Map<Address, Long> remembered = new LinkedHashMap<>();
 
   private volatile Supplier<WitnessState> witnessState = () -> WitnessState.NONE;
   private volatile UnaryOperator<ControllerLog> logExchange = _ -> ControllerLog.NONE;
@@ -74,10 +67,6 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
         && caller.role() == Role.STORAGE) {
       note(caller, report);
       return false;
-    } else if (witnessState.get().cluster() == null
-        && request instanceof PlacementMessage.Remembered(List<Address> nodes)
-        && caller.role() == Role.CACHE) {
-      noteRemembered(nodes);
     }
     return ours != null && ours.equals(caller.clusterId());
   }
@@ -97,13 +86,6 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
     return witnessState.get().storageIsNew();
   }
 
-  private synchronized void noteRemembered(List<Address> nodes) {
-    forgetSilent();
-    nodes.stream()
-        .filter(node -> remembered.size() < MAX_NODES || remembered.containsKey(node))
-        .forEach(node -> remembered.put(node, clock.nanos()));
-  }
-
   private synchronized void note(Peer node, NodeReport report) {
     forgetSilent();
     if (heard.isEmpty()) {
@@ -113,13 +95,11 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
       // Nodes of two clusters may share a name.
       heard.put(
           node.name() + " " + node.clusterId(),
-          new Heard(
-              node.clusterId(), !report.replicas().isEmpty(), report.address(), clock.nanos()));
+          new Heard(node.clusterId(), !report.replicas().isEmpty(), clock.nanos()));
     }
   }
 
   private void forgetSilent() {
-    remembered.values().removeIf(nanos -> clock.nanos() - nanos > MEMORY.toNanos());
     heard.values().removeIf(node -> clock.nanos() - node.atNanos() > MEMORY.toNanos());
   }
 
@@ -135,17 +115,11 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
             .distinct()
             .toList();
     boolean used = !ids.isEmpty() || heard.values().stream().anyMatch(Heard::hasReplicas);
-    List<Address> missed = new ArrayList<>(remembered.keySet());
-    heard.values().forEach(node -> missed.remove(node.address()));
     if (ids.size() > 1) {
       return unclear("storage nodes of several clusters report here: " + ids);
     } else if (!used && heard.size() < initialNodes) {
       return unclear(
           "waiting for storage nodes: " + heard.size() + " of " + initialNodes + " have reported");
-    } else if (!used && !missed.isEmpty()) {
-      return unclear(
-          "cache servers remember storage nodes that may still have data: start %s. To create a new cluster without them, restart those cache servers"
-              .formatted(missed));
     } else if (clock.nanos() - hearingSinceNanos < LISTENING.toNanos()) {
       return unclear("waiting for storage nodes to report");
     }

@@ -2,6 +2,7 @@ package dev.rangefence.controller.witness;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.LeaderTerm;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Has storage vouch for one leader, before it acts and then once a second (I4).
  *
  * <pre>
- * no id --storage unused, or 'recover'--> identified --no token in storage--> begun
+ * no id --'create' on unused storage, or 'recover'--> identified --no token in storage--> begun
  * begun --storage has no token above the last one issued--> vouched for
  * any   --storage has one, or is another cluster's--> halted --'recover', or it is put right--> begun
  * </pre>
@@ -46,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * <p>That argument holds for each position by itself, so a leader need not wait for a silent group.
  * It first commits that group's positions as {@link Doubts}, and takes them out as the group
  * answers (I7). Only founding, recovering and ending a halt need an answer from every group.
+ *
+ * <p>Nodes that have lost their disks look just like new ones, so only an operator can say that
+ * there is no cluster yet (I8). That word is used by the next look, or not at all.
  *
  * <p>A halt is written to the log, so that every controller reports it. It lasts only as long as
  * its cause: no token is issued meanwhile, so waiting cannot hide it.
@@ -104,6 +108,8 @@ public final class StorageWitness {
   private final List<Runnable> afterNextLook = new ArrayList<>();
   private final DatabaseCheck databaseCheck;
   private @Nullable Recovery recovery;
+  private AdminMessage.@Nullable Create word;
+  private volatile boolean awaitsWord;
   private boolean recoveryWanted;
   private boolean vouched;
   private boolean looking;
@@ -166,6 +172,16 @@ public final class StorageWitness {
     return databaseCheck;
   }
 
+  /** Whether the last look found no cluster, so that one can be created. For any thread. */
+  public boolean awaitsWord() {
+    return awaitsWord;
+  }
+
+  /** Has the next look found a cluster, if it still finds none. */
+  public void create(AdminMessage.Create request) {
+    word = request;
+  }
+
   /** Starts a recovery unless one is under way, and says how far it has got. */
   public String recover() {
     recoveryWanted = true;
@@ -193,7 +209,10 @@ public final class StorageWitness {
   }
 
   private void tick() {
-    boolean settled = vouched || (state.witnessState().halt() != null && !recoveryWanted);
+    boolean settled =
+        vouched
+            || (awaitsWord && word == null)
+            || (state.witnessState().halt() != null && !recoveryWanted);
     if (!looking
         && (!settled || !afterNextLook.isEmpty() || leaderTerm.passed(LOOK_PAUSE, lookedNanos))) {
       look();
@@ -228,15 +247,18 @@ public final class StorageWitness {
     afterNextLook.clear();
     long wallMillis = leaderTerm.loop().clock().wallMillis();
     ClusterId ours = state.witnessState().cluster();
+    AdminMessage.Create given = word;
+    word = null;
     leaveFormerDatabase()
         .thenCompose(_ -> survey.survey(ours))
         .thenComposeAsync(
-            found -> ours == null ? identify(found) : examine(ours, found), leaderTerm::soon)
+            found -> ours == null ? identify(found, given) : examine(ours, found), leaderTerm::soon)
         .whenCompleteAsync(
             (_, failure) -> {
               looking = false;
               noteTrouble(failure);
               if (failure != null) {
+                awaitsWord = false;
                 afterNextLook.addAll(waiting);
                 waitingFor = vouched ? null : describe(Causes.unwrap(failure));
               } else if (vouched && ours != null) {
@@ -291,7 +313,8 @@ public final class StorageWitness {
   }
 
   /** Takes storage's id, or draws one for storage that is new or from before there were ids. */
-  private CompletableFuture<Void> identify(StorageSurvey.Finding found) {
+  private CompletableFuture<Void> identify(
+      StorageSurvey.Finding found, AdminMessage.@Nullable Create given) {
     ClusterId onDisk = affiliation.id();
     boolean servedBefore =
         state.ranges().all().stream().anyMatch(range -> range.shownToken().isAbove(Token.NONE));
@@ -299,6 +322,8 @@ public final class StorageWitness {
       return halt(Halt.OTHER_STORAGE);
     } else if (found.used() && !state.hasBegun() && !recoveryWanted) {
       return halt(Halt.STATE_LOST);
+    } else if (!found.used() && !isWord(given)) {
+      return awaitWord();
     }
     Loop loop = leaderTerm.loop();
     ClusterId id =
@@ -307,7 +332,28 @@ public final class StorageWitness {
             : ClusterId.draw(loop.random(), loop.clock().wallMillis());
     LOG.log(Level.INFO, "the cluster's id is " + id);
     foundNanos = leaderTerm.nanos();
-    return commit(new Command.Identify(id, !found.used()));
+    awaitsWord = false;
+    waitingFor = "storage has yet to answer";
+    return commit(
+        found.used()
+            ? new Command.Identify(id, false)
+            : new Command.Create(id, given != null && given.closed()));
+  }
+
+  private static boolean isWord(AdminMessage.@Nullable Create given) {
+    return given != null;
+  }
+
+  /** Storage that caused a halt may have been emptied since. */
+  private CompletableFuture<Void> awaitWord() {
+    if (state.witnessState().halt() != null) {
+      return commit(new Command.SetHalt(null));
+    } else if (!awaitsWord) {
+      LOG.log(Level.WARNING, AdminMessage.NotCreated.ADVICE);
+    }
+    awaitsWord = true;
+    waitingFor = AdminMessage.NotCreated.ADVICE;
+    return completedFuture(null);
   }
 
   private CompletableFuture<Void> examine(ClusterId ours, StorageSurvey.Finding found) {
@@ -409,6 +455,7 @@ public final class StorageWitness {
 
   private CompletableFuture<Void> halt(Halt cause) {
     vouched = false;
+    awaitsWord = false;
     recoveryWanted = false;
     waitingFor = cause.advice();
     if (state.witnessState().halt() == cause) {

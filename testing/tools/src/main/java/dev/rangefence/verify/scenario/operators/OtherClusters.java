@@ -14,6 +14,7 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.NodeState;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
@@ -122,6 +123,7 @@ final class OtherClusters {
           "wipe all but " + survivor, () -> rest.parallelStream().forEach(LocalNode::wipe));
       Steps.bringBack(run, rest);
       meanwhile.run();
+      run.step("create the cluster anew", () -> create(run));
       rest.forEach(LocalNode::awaitReady);
 
       try (ClusterAccess access = run.cluster().accessWith(Security.none());
@@ -148,6 +150,17 @@ final class OtherClusters {
         Steps.expectExplains(run, survivor, "which outlived its cluster");
         Episode.blackout(_ -> List.of(survivor)).play(run, () -> {});
       }
+    }
+  }
+
+  /** The run's own connections may still have the old id, which the new cluster turns away. */
+  private static void create(Run run) {
+    try (ClusterAccess access = run.cluster().accessWith(Security.none())) {
+      AdminClient admin = access.admin().withTimeout(Duration.ofMinutes(2));
+      boolean unasked = admin.isCreated().join();
+      run.expect(
+          "emptied nodes create no cluster unasked", !unasked, unasked ? "they did" : "they wait");
+      admin.create(false).join();
     }
   }
 

@@ -1,0 +1,15 @@
+package dev.rangefence.cli.admin;
+
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.control.admin.AdminClient;
+import java.time.Duration;
+
+/** The cache servers of a cluster whose controllers have just begun to work. */
+final class Owners {
+  private Owners() {}
+
+  /** Scripts go on to use the cluster. But it may have no cache server yet, so this may give up. */
+  static void await(AdminClient admin) {
+    Waiting.until(Duration.ofSeconds(10), () -> admin.status().join().unsettledRanges() == 0);
+  }
+}
