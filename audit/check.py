@@ -355,7 +355,7 @@ def inherited(_, events):
     for event in named(events, "inherited"):
         given, before, after = event.detail
         faults = [key for key in given.keys() | before.keys() | after.keys()
-                  if not given.get(key, (None,))[0] == before.get(key, (None,))[0]
+                  if given.get(key, (None,))[0] != before.get(key, (None,))[0]
                   or before.get(key) != after.get(key)]
         return f"{len(given)} keys", faults
     return "not checked, since AUDIT_OLD_RELEASE is not set", []

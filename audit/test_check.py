@@ -92,7 +92,7 @@ class PlantedViolations(unittest.TestCase):
             story = [put("in", 0, 1, key="member"), put("out", 3, 4, outcome, key="member"), *witness,
                      put("shared", 5, 6, key="secret")]
 
-            def seen(member, secret):
+            def seen(member, secret, story=story):
                 return story + [get(value, 2, 7, key=key, door=door) for door in check.DOORS
                                 for key, value in (("member", member), ("secret", secret))]
 

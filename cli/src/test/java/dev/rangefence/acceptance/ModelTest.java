@@ -7,7 +7,8 @@ import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
-class ModelIT {
+/** Not an IT, so that Maven runs it before the real clusters, which Spin would starve. */
+class ModelTest {
   @Test
   void spinFindsNoFlawInTheModelsAndEachPlantedOne() throws IOException, InterruptedException {
     Installed.program("spin");

@@ -1,0 +1,1 @@
+"""The runner behind bin/test-all."""

@@ -1,0 +1,124 @@
+"""What there is to run, and under which conditions."""
+
+import subprocess
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from suite import modules
+from suite.job import CORES, Job
+
+ROOT = Path.cwd()
+OUT = ROOT / "target/test-all"
+EFFECTIVE_POMS = ROOT / "target/effective-poms.xml"
+
+# The tests of these modules race real timeouts, as every IT does, and so own this many cores.
+REAL_TIME_MODULES = {"common/raft": 4, "common/postgres": 2}
+CORES_OF_AN_IT = 4
+SIMULATION = "testing/simulation"
+SCENARIOS = "dev.rangefence.acceptance.ScenariosIT"
+
+# The job "models" does its work, and need not wait for the build.
+MODEL_TEST = "dev.rangefence.acceptance.ModelTest"
+
+# They yield to the other unit tests, of which some have real threads and sockets.
+BEHIND_TESTS = ["nice", "-n", "10"]
+BEHIND_ALL = ["nice", "-n", "19"]
+
+MAVEN = "mvn --batch-mode --no-transfer-progress -T1C -DskipTests"
+
+
+def shell(script: str) -> list[str]:
+    return ["bash", "-euo", "pipefail", "-c", script]
+
+
+BUILD = Job(
+    "build",
+    shell(f"""
+        {MAVEN} -Dquick package \
+          org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath \
+          -Dmdep.outputFile=target/test-classpath \
+          org.apache.maven.plugins:maven-help-plugin:3.5.1:effective-pom -Doutput='{EFFECTIVE_POMS}'
+        bin/rangefence --help >/dev/null # These two archive the classes, for every later start.
+        bin/rangefence cache --help >/dev/null
+    """),
+)
+
+
+def linter(language: str, needs: str, script: str) -> Job:
+    return Job(f"lint/{language}", BEHIND_TESTS + shell(script), needs=needs)
+
+
+FILES = "git ls-files -z --cached --others --exclude-standard"
+
+BESIDE_THE_BUILD = [
+    # Error Prone is a part of the compiler, so it builds a copy, and no test waits for it.
+    linter(
+        "java",
+        "mvn",
+        f"""
+        copy=$(mktemp -d) && trap 'rm -rf "$copy"' EXIT
+        {FILES} | tar -c --null --ignore-failed-read -T - | tar -x -C "$copy"
+        cd "$copy" && {MAVEN} --fail-at-end -Dassembly.skipAssembly verify
+        """,
+    ),
+    linter("shell", "shellcheck", r"git grep -lE '^#!.*\b(ba)?sh\b' | xargs shellcheck -x"),
+    linter("python", "ruff", "ruff check --no-cache && ruff format --no-cache --diff"),
+    linter("c", "cc", f"{FILES} '*.c' | xargs -0 cc -fsyntax-only -Wall -Wextra -Werror"),
+    Job("models", [*BEHIND_ALL, "model/check"], needs="spin"),
+    Job("runner", ["python3", "-B", "-m", "unittest", "suite.test_runner"]),
+]
+
+AUDIT = Job("audit", ["audit/run", "replicated", "--short"], cores=8)
+
+
+@dataclass
+class Tests:
+    simulations: list[Job] = field(default_factory=list)
+    units: list[Job] = field(default_factory=list)
+    real_time: list[Job] = field(default_factory=list)
+
+
+def find_tests() -> Tests:
+    """Needs the build."""
+    tests = Tests(real_time=[AUDIT])
+    for module in modules.read(EFFECTIVE_POMS):
+        path = str(module.folder.relative_to(ROOT))
+        for test_class in module.test_classes():
+            java = module.java(test_class)
+            name = f"{module.folder.name}/{test_class.removeprefix('dev.rangefence.')}"
+            if test_class == SCENARIOS:
+                tests.real_time += scenarios(module)
+            elif test_class.endswith("IT") or path in REAL_TIME_MODULES:
+                cores = REAL_TIME_MODULES.get(path, CORES_OF_AN_IT)
+                tests.real_time.append(junit(name, module, java, test_class, cores))
+            elif path == SIMULATION:
+                java = [*BEHIND_ALL, *java, f"-XX:ActiveProcessorCount={min(8, len(CORES))}"]
+                tests.simulations.append(junit(name, module, java, test_class))
+            elif test_class != MODEL_TEST:
+                tests.units.append(junit(name, module, java, test_class))
+    return tests
+
+
+def scenarios(module: modules.Module) -> list[Job]:
+    java = module.java(SCENARIOS)
+    listing = subprocess.check_output([*java, SCENARIOS], text=True)
+    return [
+        junit(f"scenario/{title}", module, [*java, f"-Dscenario={title}"], SCENARIOS, int(cores))
+        for title, cores in map(str.split, listing.splitlines())
+    ]
+
+
+def junit(
+    name: str, module: modules.Module, java: list[str], test_class: str, cores: int = 0
+) -> Job:
+    console = "org.junit.platform.console.ConsoleLauncher execute --disable-banner"
+    console += " --disable-ansi-colors --include-classname .* --select-class"
+    command = [*java, *console.split(), test_class, "--reports-dir", str(OUT / name)]
+    return Job(name, command, module.folder, cores)
+
+
+def longest_first(jobs: list[Job]) -> list[Job]:
+    """seconds.tsv only orders them. A job that it lacks is taken to be long if it owns cores."""
+    lines = (Path(__file__).parent / "seconds.tsv").read_text().splitlines()
+    seconds = {name: float(time) for name, time in map(str.split, lines)}
+    return sorted(jobs, key=lambda job: -seconds.get(job.name, 120 if job.cores else 0))

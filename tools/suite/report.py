@@ -1,0 +1,39 @@
+"""What a run prints, and the table that it leaves."""
+
+import textwrap
+from pathlib import Path
+
+from suite.job import Outcome
+
+
+def line(outcome: Outcome) -> str:
+    verdict = "FAILED" if outcome.failures else "ok" if outcome.passed else "skipped"
+    text = f"{verdict:7} {outcome.seconds:4.0f} s  {outcome.job.name}"
+    return f"{text}  ({len(outcome.lane)} cores: {outcome.pressure})" if outcome.lane else text
+
+
+def save_table(outcomes: list[Outcome], began: float, file: Path) -> None:
+    rows = ["job\tseconds\tstart\tpassed\tfailed\tskipped\tcores\tpressure"]
+    for each in sorted(outcomes, key=lambda each: each.began):
+        times = f"{each.seconds:.0f}\t{each.began - began:.0f}"
+        counts = f"{each.passed}\t{len(each.failures)}\t{each.skipped}"
+        cores = ",".join(map(str, each.lane))
+        rows.append(f"{each.job.name}\t{times}\t{counts}\t{cores}\t{each.pressure or ''}")
+    file.write_text("\n".join(rows) + "\n")
+
+
+def summary(outcomes: list[Outcome], phases: dict[str, float]) -> str:
+    failed = [each for each in outcomes if each.failures]
+    lines = [""]
+    for each in failed:
+        for failure in each.failures[:5]:
+            lines += [f"--- {each.job.name}", textwrap.indent(failure, "    "), ""]
+    for each in failed:
+        lines += [line(each), f"    log: {each.log}"]
+        lines += [f"    {failure.splitlines()[0]}" for failure in each.failures]
+    lines += [f"{seconds:5.0f} s  {phase}" for phase, seconds in phases.items()]
+    lines.append(f"{sum(phases.values()):5.0f} s  in all")
+    passed = sum(each.passed for each in outcomes)
+    failures = sum(len(each.failures) for each in outcomes)
+    skipped = sum(each.skipped for each in outcomes)
+    return "\n".join([*lines, f"{passed} passed, {failures} failed, {skipped} skipped"])

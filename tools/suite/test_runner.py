@@ -1,0 +1,60 @@
+"""A runner that hid a failure would void every other test."""
+
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+
+from suite import job, report
+from suite.job import Job, Outcome
+from suite.lanes import run_in_lanes
+
+REPORT = """<testsuite>
+  <testcase name="fine"/>
+  <testcase name="left out"><skipped/></testcase>
+  <testcase name="wrong"><failure>expected 1</failure></testcase>
+  <testcase name="threw"><error>no such file</error></testcase>
+</testsuite>"""
+
+
+class OutcomesTest(unittest.TestCase):
+    def outcome(self, script: str, *words: str, limit_seconds: float = 600) -> Outcome:
+        out = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        command = ["bash", "-c", script, *words]
+        return job.run(Job("it", command, out / "it"), out, [], limit_seconds)
+
+    def test_a_plain_command_counts_as_one_test(self) -> None:
+        self.assertEqual(self.outcome("true").passed, 1)
+        self.assertEqual(self.outcome("echo why; exit 3").failures, ["it exited with 3\nwhy"])
+
+    def test_every_failure_is_listed_with_its_log(self) -> None:
+        outcome = self.outcome(f"echo '{REPORT}' >TEST-a.xml")
+        lines = report.summary([outcome], {}).splitlines()
+        self.assertEqual(lines[-1], "1 passed, 2 failed, 1 skipped")
+        self.assertEqual(lines[-5:-2], [f"    log: {outcome.log}", "    wrong", "    threw"])
+
+    def test_a_jvm_that_fails_after_its_tests_have_passed_fails(self) -> None:
+        self.assertTrue(self.outcome("echo '<a><testcase/></a>' >TEST-a.xml; exit 1").failures)
+
+    def test_a_jvm_that_reports_no_test_fails(self) -> None:
+        for script in ("true", "echo '<a/>' >TEST-a.xml", "echo '<a><testcase/>' >TEST-a.xml"):
+            self.assertTrue(self.outcome(script, "--reports-dir").failures, script)
+
+    def test_a_job_that_hangs_fails(self) -> None:
+        self.assertIn("had not ended", self.outcome("sleep 600", limit_seconds=0).failures[0])
+
+
+class LanesTest(unittest.TestCase):
+    def test_jobs_side_by_side_share_no_core(self) -> None:
+        both = threading.Barrier(2, timeout=600)
+        lanes: dict[str, list[int]] = {}
+
+        def run(which: Job, lane: list[int]) -> None:
+            lanes[which.name] = lane
+            if which.name != "wide":
+                both.wait()
+
+        jobs = [Job("a", [], cores=2), Job("wide", [], cores=16), Job("b", [], cores=2)]
+        run_in_lanes(jobs, [4, 5, 6, 7], run)
+        self.assertEqual(next(iter(lanes.items())), ("wide", [4, 5, 6, 7]))
+        self.assertEqual((lanes["a"], lanes["b"]), ([4, 5], [6, 7]))
