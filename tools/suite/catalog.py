@@ -63,6 +63,7 @@ BESIDE_THE_BUILD = [
     ),
     linter("shell", "shellcheck", r"git grep -lE '^#!.*\b(ba)?sh\b' | xargs shellcheck -x"),
     linter("python", "ruff", "ruff check --no-cache && ruff format --no-cache --diff"),
+    linter("javascript", "biome", f"{FILES} '*.js' | xargs -0 biome lint --error-on-warnings"),
     linter("c", "cc", f"{FILES} '*.c' | xargs -0 cc -fsyntax-only -Wall -Wextra -Werror"),
     Job("models", [*BEHIND_ALL, "model/check"], needs="spin"),
     Job("runner", ["python3", "-B", "-m", "unittest", "suite.test_runner"]),
