@@ -25,7 +25,7 @@ public final class OpenOperations {
   /** How long a cancelled operation may go on counting against the limits. */
   private static final long LONGEST_SWEEP_PAUSE_NANOS = 200_000_000;
 
-  private static final int STARTS_PER_TASK = 256;
+  private static final int STARTS_PER_TURN = 256;
   private static final Failure FULL =
       new Failure(Reason.OVERLOADED, "too many operations of this client are open");
 
@@ -39,6 +39,7 @@ public final class OpenOperations {
   private long gatheredBytes;
   private final Watchdog watchdog;
   private long nextSweepNanos;
+  private int startsLeft = STARTS_PER_TURN;
   private volatile boolean closed;
 
   /** A list through the operations themselves, which lets go of each as soon as it ends. */
@@ -102,24 +103,43 @@ public final class OpenOperations {
     }
   }
 
-  /** Takes a bounded share, so that busy callers cannot keep the loop from its sockets. */
   private void drain() {
-    drainQueued.set(false);
     try {
       startSome();
     } finally {
-      if (!inbox.isEmpty()) {
-        queueDrain();
+      if (startsLeft == 0) {
+        yieldToSockets();
+      } else {
+        drainQueued.set(false);
+        if (!inbox.isEmpty()) {
+          queueDrain();
+        }
       }
     }
   }
 
+  /**
+   * Netty runs tasks for up to a second before any I/O, as long as new ones come, but it reads its
+   * sockets before it runs a timer. So a turn spans any number of drains, and the next turn begins
+   * with a timer. Until then callers queue no drain of their own.
+   */
+  private void yieldToSockets() {
+    startsLeft = STARTS_PER_TURN;
+    try {
+      loop.schedule(0, drain);
+    } catch (OutOfMemoryError full) {
+      drainQueued.set(false);
+      throw full;
+    }
+  }
+
   private void startSome() {
-    for (int i = 0; i < STARTS_PER_TASK; i++) {
+    while (startsLeft > 0) {
       Operation<?> operation = inbox.poll();
       if (operation == null) {
         return;
       }
+      startsLeft--;
       start(operation);
     }
   }
@@ -188,6 +208,7 @@ public final class OpenOperations {
   /** Ends what is overdue or cancelled, and says whether anything is still open. */
   public boolean expire() {
     watchdog.noteTick();
+    startsLeft = STARTS_PER_TURN;
     startSome(); // In case there was no memory to queue a drain.
     long nowNanos = loop.clock().nanos();
     if (nowNanos - nextSweepNanos < 0) {
