@@ -1,8 +1,6 @@
 # Checking an upgrade
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
-
-Evidence: `verify upgrade` from 7c8a25b4.
+Status: the scenario ships since 0.4.0, and starts from 780bd9c6. It was first built in the tree of 03daedd8, which was never released, and "What it found" is of that tree, from 7c8a25b4.
 
 ## The problem
 

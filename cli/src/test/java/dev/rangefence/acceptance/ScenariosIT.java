@@ -31,7 +31,10 @@ class ScenariosIT {
   private static final Map<String, Integer> OTHER_CORES = Map.of("surplus", 16);
 
   private static final List<String> ON_POSTGRES =
-      List.of("stalled-write", "churn", "guard-loss", "controller-outage");
+      List.of("stalled-write", "churn", "guard-loss", "controller-outage", "upgrade");
+
+  /** The commit from which {@code upgrade} starts. Each release puts the one before it here. */
+  private static final String LAST_RELEASE = "780bd9c6";
 
   private static final String OWNER_CRASH = "owner-crash";
   private static final String FIRST_KILL = "cold: kill \\S+: writes resume within ";
@@ -117,6 +120,12 @@ class ScenariosIT {
     }
   }
 
+  private static Path lastRelease() {
+    Path folder = Cli.CHECKOUT.resolve("target/release-" + LAST_RELEASE);
+    Cli.of(Cli.CHECKOUT.resolve("bin/build-release")).ok(LAST_RELEASE, folder);
+    return folder;
+  }
+
   /** Returns the lines of its report. */
   private static List<JsonNode> verify(Play play, String... flags) {
     String name = play.name();
@@ -124,6 +133,9 @@ class ScenariosIT {
     List<Object> words =
         new ArrayList<>(List.of("verify", name, "--short", "--seed", 1, "--json", "--out", out));
     words.addAll(List.of(flags));
+    if (Scenarios.named(name).orElseThrow().startsOnOldRelease()) {
+      words.addAll(List.of("--from", lastRelease()));
+    }
 
     List<String> confined = Cores.pinTo(Cores.allowed().stream().limit(play.cores()).toList());
     Cli.Result result =

@@ -96,19 +96,35 @@ final class FolderProcess {
    * @param lasting whether it should outlive this process, its terminal and a Ctrl-C there
    */
   void start(String profile, RoleSpec how, List<String> arguments, boolean lasting) {
-    Path scratch = folder.resolve("tmp");
     List<String> words = new ArrayList<>(how.jvmOptions());
     words.addAll(arguments);
     ProcessBuilder builder = JavaCommand.of(profile, words);
-    builder.command().add(1, mark());
-    // RocksDB and Netty unpack their libraries, and a killed process would leave them behind.
-    builder.command().add(2, SCRATCH + scratch);
+    builder.command().addAll(1, ownOptions());
+    launch(builder, how, lasting);
+  }
+
+  /** Runs another release's command. */
+  void start(Release release, RoleSpec how, List<String> arguments, boolean lasting) {
+    List<String> options = Stream.concat(ownOptions().stream(), how.jvmOptions().stream()).toList();
+    launch(release.command(options, arguments), how, lasting);
+  }
+
+  private List<String> ownOptions() {
+    return List.of(mark(), SCRATCH + scratch());
+  }
+
+  /** RocksDB and Netty unpack their libraries, and a killed process would leave them behind. */
+  private Path scratch() {
+    return folder.resolve("tmp");
+  }
+
+  private void launch(ProcessBuilder builder, RoleSpec how, boolean lasting) {
     builder.command().addAll(0, how.commandPrefix());
     if (lasting && Files.isExecutable(SETSID)) {
       builder.command().addFirst(SETSID.toString());
     }
     try {
-      PathUtils.cleanDirectory(Files.createDirectories(scratch));
+      PathUtils.cleanDirectory(Files.createDirectories(scratch()));
       Files.deleteIfExists(pauseMark());
       Process started =
           builder

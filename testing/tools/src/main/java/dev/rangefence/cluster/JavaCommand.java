@@ -34,14 +34,19 @@ public final class JavaCommand {
       serversArchive().ifPresent(archive -> command.add("-XX:SharedArchiveFile=" + archive));
     }
     command.addAll(words);
-    ProcessBuilder builder = new ProcessBuilder(command);
-    // Settings meant for this process would override the child's config file.
-    builder.environment().keySet().removeIf(name -> name.startsWith("RANGEFENCE_"));
+    ProcessBuilder builder = withoutOwnSettings(command);
     builder
         .environment()
         .put(
             "CLASSPATH",
             words.contains(ServerMain.class.getName()) ? serversClassPath() : absoluteClassPath());
+    return builder;
+  }
+
+  /** Settings meant for this process would override the child's config file. */
+  static ProcessBuilder withoutOwnSettings(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().keySet().removeIf(name -> name.startsWith("RANGEFENCE_"));
     return builder;
   }
 

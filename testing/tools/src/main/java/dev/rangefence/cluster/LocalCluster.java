@@ -52,7 +52,7 @@ public final class LocalCluster implements AutoCloseable {
   private volatile Layout layout;
   private @Nullable ClusterAccess access;
 
-  private record Temporary(PortClaim ports, Process reaper) {}
+  private record Temporary(PortClaim ports, Process reaper, @Nullable Release oldRelease) {}
 
   private LocalCluster(Path folder, Layout layout, @Nullable Temporary temporary) {
     this.folder = folder;
@@ -71,20 +71,25 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Like {@link #temporary(ClusterSpec)}, under a name that another cluster may have too. */
   public static LocalCluster temporary(String name, ClusterSpec spec) {
-    return temporary(name, spec, LocalCluster::found);
+    return temporary(name, spec, null, LocalCluster::found);
+  }
+
+  /** With an {@code oldRelease}, each node runs that until its {@link LocalNode#upgrade}. */
+  public static LocalCluster temporary(ClusterSpec spec, @Nullable Release oldRelease) {
+    return temporary(Layout.newName(), spec, oldRelease, LocalCluster::found);
   }
 
   /** Like {@link #temporary(ClusterSpec)}, but leaves the founding to a restore or an import. */
   public static LocalCluster temporaryClosed(ClusterSpec spec) {
-    return temporary(Layout.newName(), spec, LocalCluster::upClosed);
+    return temporary(Layout.newName(), spec, null, LocalCluster::upClosed);
   }
 
   private static LocalCluster temporary(
-      String name, ClusterSpec spec, Consumer<LocalCluster> start) {
+      String name, ClusterSpec spec, @Nullable Release oldRelease, Consumer<LocalCluster> start) {
     PortClaim ports = PortClaim.any(Layout.portsFor(spec) + SPARE_PORTS);
     try {
       Path folder = Files.createTempDirectory("rangefence-").toRealPath();
-      Temporary temporary = new Temporary(ports, Reaper.watch(folder));
+      Temporary temporary = new Temporary(ports, Reaper.watch(folder), oldRelease);
       LocalCluster cluster =
           new LocalCluster(folder, Layout.plan(name, spec, ports.port(0)), temporary);
       try {
@@ -289,7 +294,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private LocalNode nodeAt(Layout.Slot slot) {
-    return nodes.computeIfAbsent(slot, _ -> new LocalNode(this, slot));
+    Release oldRelease = temporary == null ? null : temporary.oldRelease();
+    return nodes.computeIfAbsent(slot, _ -> new LocalNode(this, slot, oldRelease));
   }
 
   /** Finds a node such as {@code cache-1}, or throws {@link IllegalArgumentException}. */

@@ -14,11 +14,13 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a {@link LocalCluster}: a folder with a config file, a log and the data, and at most
@@ -33,8 +35,10 @@ public final class LocalNode {
   private final Layout.Slot slot;
   private final Path folder;
   private final FolderProcess process;
+  private @Nullable Release oldRelease;
 
-  LocalNode(LocalCluster cluster, Layout.Slot slot) {
+  LocalNode(LocalCluster cluster, Layout.Slot slot, @Nullable Release oldRelease) {
+    this.oldRelease = oldRelease;
     this.cluster = cluster;
     this.slot = slot;
     this.folder = cluster.folder().resolve(slot.folder());
@@ -134,14 +138,27 @@ public final class LocalNode {
     Path config = folder.resolve("node.conf");
     Map<String, String> settings = new LinkedHashMap<>(cluster.settingsOf(this));
     settings.putAll(changed);
+    if (oldRelease != null) {
+      settings.keySet().removeAll(Release.NEWER_SETTINGS);
+    }
     try {
       ConfigFile.write(config, settings);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    List<String> command =
-        List.of(ServerMain.class.getName(), role().label(), "--config", config.toString());
-    process.start(role().label(), cluster.spec().of(role()), command, cluster.isLasting());
+    List<String> command = new ArrayList<>(List.of(role().label(), "--config", config.toString()));
+    RoleSpec how = cluster.spec().of(role());
+    if (oldRelease == null) {
+      command.addFirst(ServerMain.class.getName());
+      process.start(role().label(), how, command, cluster.isLasting());
+    } else {
+      process.start(oldRelease, how, command, cluster.isLasting());
+    }
+  }
+
+  /** Has a node of an older release run this one, from its next start on. */
+  public synchronized void upgrade() {
+    oldRelease = null;
   }
 
   /** Waits until the node passes its health checks, and fails at once if it has ended. */

@@ -1,11 +1,13 @@
 package dev.rangefence.verify;
 
+import dev.rangefence.cluster.Release;
 import dev.rangefence.verify.scenario.Runner;
 import dev.rangefence.verify.scenario.Scenario;
 import dev.rangefence.verify.scenario.Scenarios;
 import dev.rangefence.verify.scenario.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -64,6 +66,12 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Plays only these episodes of 'operators' or 'surplus'.")
   private List<String> episodes = List.of();
 
+  @Option(
+      names = "--from",
+      paramLabel = "RELEASE",
+      description = "For 'upgrade': the old release's archive, or the folder that it unpacks to.")
+  private @Nullable Path from;
+
   @Override
   public Integer call() throws IOException {
     Scenario scenario =
@@ -75,9 +83,16 @@ public final class VerifyCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "the episodes of " + name + " are " + scenario.episodes());
     }
-    Settings settings =
-        new Settings(seed, isShort, duration, storeUrl, episodes, output.folder(name + "-" + seed));
-    PrintWriter progress = spec.commandLine().getErr();
-    return output.print(Runner.run(scenario, settings, progress::println), spec);
+    if (scenario.startsOnOldRelease() != (from != null)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          from == null ? name + " needs --from RELEASE" : name + " takes no --from");
+    }
+    try (Release old = from == null ? null : Release.open(from)) {
+      Path folder = output.folder(name + "-" + seed);
+      Settings settings = new Settings(seed, isShort, duration, storeUrl, episodes, old, folder);
+      PrintWriter progress = spec.commandLine().getErr();
+      return output.print(Runner.run(scenario, settings, progress::println), spec);
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongBiFunction;
 
 /**
  * Puts histories from several machines into the time of one of them, without assuming that their
@@ -15,7 +16,8 @@ import java.util.TreeMap;
  * of another machine's value ties the two clocks together, in one direction. A foreign operation is
  * widened until those ties prove that it lies inside, which can hide a violation but never make one
  * up. Between ties, the monotonic clocks are assumed to run at the same rate to within {@code
- * drift}; with a drift of 1, nothing at all is assumed.
+ * drift}; with a drift of 1, nothing at all is assumed. With a drift of 0 the offset never changes,
+ * so the tightest ties hold at all times, even before the first and after the last.
  */
 public final class Timeframes {
   /** Stands for "unknown", with room left for arithmetic. */
@@ -64,6 +66,18 @@ public final class Timeframes {
 
   /** Every machine's operations in the time of {@code observer}, whose own stay exact. */
   public History seenFrom(int observer) {
+    return convert(observer, Conversion::latest);
+  }
+
+  /**
+   * Like {@link #seenFrom}, but each operation keeps its length, and may lie a little early. With
+   * no drift that is good for timing operations, and never for ordering them.
+   */
+  public History shiftedTo(int observer) {
+    return convert(observer, Conversion::earliest);
+  }
+
+  private History convert(int observer, ToLongBiFunction<Conversion, Long> end) {
     List<Operation> all = new ArrayList<>(histories.get(observer).operations());
     for (int other = 0; other < histories.size(); other++) {
       if (other != observer) {
@@ -72,7 +86,9 @@ public final class Timeframes {
           all.add(
               foreign.between(
                   conversion.earliest(foreign.startNanos()),
-                  conversion.latest(foreign.endNanos())));
+                  foreign.isOpen()
+                      ? conversion.earliest(foreign.startNanos())
+                      : end.applyAsLong(conversion, foreign.endNanos())));
         }
       }
     }
@@ -96,6 +112,18 @@ public final class Timeframes {
     return widths.stream().sorted().skip(widths.size() / 2).findFirst().orElse(FAR);
   }
 
+  /** The most by which {@link #seenFrom} widens the beginning of any other history. */
+  public long blurNanos(int observer) {
+    long widest = 0;
+    for (int other = 0; other < histories.size(); other++) {
+      if (other != observer) {
+        Conversion conversion = new Conversion(other, observer);
+        widest = Math.max(widest, conversion.latest(0) - conversion.earliest(0));
+      }
+    }
+    return widest;
+  }
+
   /** Each map holds, by foreign time, the tightest offset that any tie on that side of it gives. */
   private final class Conversion {
     private final TreeMap<Long, Long> after = new TreeMap<>();
@@ -111,6 +139,12 @@ public final class Timeframes {
       long[] best = {-FAR, FAR};
       after.replaceAll((_, offset) -> best[0] = Math.max(best[0], offset));
       before.descendingMap().replaceAll((_, offset) -> best[1] = Math.min(best[1], offset));
+      if (slowestRate == 1) {
+        after.put(Long.MIN_VALUE, best[0]);
+        after.replaceAll((_, _) -> best[0]);
+        before.put(Long.MAX_VALUE, best[1]);
+        before.replaceAll((_, _) -> best[1]);
+      }
     }
 
     long earliest(long foreignNanos) {

@@ -11,6 +11,7 @@ import dev.rangefence.faults.Faults;
 import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.verify.history.Event;
+import dev.rangefence.verify.history.History;
 import dev.rangefence.verify.history.Recorder;
 import dev.rangefence.verify.load.Audit;
 import dev.rangefence.verify.load.Load;
@@ -43,6 +44,7 @@ public final class Run implements AutoCloseable {
   private final Random random;
   private final Load load;
   private final List<AutoCloseable> kept = new ArrayList<>();
+  private final List<History> otherHistories = new ArrayList<>();
   private int keysMade;
   private String claimPrefix = "";
 
@@ -224,6 +226,15 @@ public final class Run implements AutoCloseable {
 
   public void figure(String name, double value) {
     figures.put(name, Math.round(value * 1000) / 1000.0);
+  }
+
+  /** Has the history of another process, on the load's keys, checked together with this one's. */
+  void include(History history) {
+    otherHistories.add(history);
+  }
+
+  List<History> otherHistories() {
+    return otherHistories;
   }
 
   List<Finding> checks() {

@@ -31,6 +31,11 @@ public interface Scenario {
     return false;
   }
 
+  /** Whether its cluster starts on an older release, which the user must then name. */
+  default boolean startsOnOldRelease() {
+    return false;
+  }
+
   /** Whether an application in this process joins as a linked cache server and shares the load. */
   default boolean hasLinkedServer() {
     return true;

@@ -25,7 +25,8 @@ public final class Scenarios implements Iterable<String> {
           new Overload(),
           new Surplus(),
           new Rebalance(),
-          new RollingRestart());
+          new RollingRestart(),
+          new Upgrade());
 
   public static Optional<Scenario> named(String name) {
     return ALL.stream().filter(scenario -> scenario.name().equals(name)).findFirst();

@@ -1,5 +1,6 @@
 package dev.rangefence.verify.scenario;
 
+import dev.rangefence.cluster.Release;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param duration how long its main part lasts, or null for the scenario's own choice
  * @param storeUrl a PostgreSQL database to use in place of storage nodes
  * @param episodes the only parts of the scenario to play, or empty for its own choice
+ * @param oldRelease what the cluster runs at first, if not this release
  * @param folder where the timeline and the logs go
  */
 public record Settings(
@@ -20,10 +22,11 @@ public record Settings(
     @Nullable Duration duration,
     @Nullable String storeUrl,
     List<String> episodes,
+    @Nullable Release oldRelease,
     Path folder) {
 
   Settings withStore(String jdbcUrl) {
-    return new Settings(seed, isShort, duration, jdbcUrl, episodes, folder);
+    return new Settings(seed, isShort, duration, jdbcUrl, episodes, oldRelease, folder);
   }
 
   /** The duration that was asked for, or else that of the full or the short form. */

@@ -88,6 +88,19 @@ class AcrossMachinesTest {
     assertThat(new Timeframes(histories, 0.01).medianBlurNanos()).isBetween(MILLI, 20 * MILLI);
   }
 
+  @Property(tries = 50)
+  void withoutDriftOneViewPlacesEveryOperationCloselyAndCatchesAStaleRead(@ForAll long seed) {
+    Timeframes frames = new Timeframes(run(seed, 0, 0), 0);
+    History all = frames.seenFrom(0);
+
+    assertThat(frames.blurNanos(0)).isBetween(MILLI, 10 * MILLI);
+    assertThat(all.operations()).allMatch(one -> one.endNanos() - one.startNanos() <= 11 * MILLI);
+    assertThat(frames.shiftedTo(0).operations()).allMatch(one -> one.latencyNanos() == MILLI / 4);
+    assertThat(new NothingStale().check(all).ok()).isTrue();
+    assertThat(new NothingStale().check(new Timeframes(run(seed, 0, 80), 0).seenFrom(0)).ok())
+        .isFalse();
+  }
+
   @Test
   void aFileGivenTwiceIsRefused() {
     History one = run(1, 0, 0).getFirst();

@@ -1,0 +1,82 @@
+package dev.rangefence.cluster;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Another release of Rangefence, used only as an operator would use it: through its command. */
+public final class Release implements AutoCloseable {
+  /** The last release refuses a config file that has one of these. */
+  static final Set<String> NEWER_SETTINGS = Set.of("plain-writes");
+
+  private static final String COMMAND = "bin/rangefence";
+
+  private final Path command;
+  private final @Nullable Path unpacked;
+
+  private Release(Path command, @Nullable Path unpacked) {
+    this.command = command;
+    this.unpacked = unpacked;
+  }
+
+  /**
+   * Takes a release's archive, the folder that it unpacks to, or a checkout.
+   *
+   * @throws IllegalArgumentException if it is none of those
+   */
+  public static Release open(Path source) throws IOException {
+    if (!Files.isRegularFile(source)) {
+      return new Release(commandIn(source, source), null);
+    }
+    Path folder = Files.createTempDirectory("rangefence-release-");
+    try {
+      Process tar =
+          new ProcessBuilder("tar", "-xf", source.toAbsolutePath().toString())
+              .directory(folder.toFile())
+              .redirectErrorStream(true)
+              .start();
+      String complaint = new String(tar.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      if (tar.onExit().join().exitValue() != 0) {
+        throw new IllegalArgumentException("cannot unpack " + source + ": " + complaint.strip());
+      }
+      try (Stream<Path> top = Files.list(folder)) {
+        return new Release(commandIn(top.findFirst().orElse(folder), source), folder);
+      }
+    } catch (IOException | RuntimeException e) {
+      PathUtils.deleteDirectory(folder);
+      throw e;
+    }
+  }
+
+  private static Path commandIn(Path folder, Path source) {
+    Path command = folder.resolve(COMMAND).toAbsolutePath();
+    if (!Files.isExecutable(command)) {
+      throw new IllegalArgumentException(source + " is not a release: it has no " + COMMAND);
+    }
+    return command;
+  }
+
+  /** Prepares its command, on this process's Java. The script replaces itself with the JVM. */
+  public ProcessBuilder command(List<String> jvmOptions, List<String> arguments) {
+    List<String> words = new ArrayList<>(List.of(command.toString()));
+    words.addAll(arguments);
+    ProcessBuilder builder = JavaCommand.withoutOwnSettings(words);
+    builder.environment().put("RANGEFENCE_JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("RANGEFENCE_JAVA_OPTS", String.join(" ", jvmOptions));
+    return builder;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (unpacked != null) {
+      PathUtils.deleteDirectory(unpacked);
+    }
+  }
+}
