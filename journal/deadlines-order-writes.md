@@ -45,4 +45,4 @@ a link with an old reading goes without a deadline, and a write asks for the tim
 ## What is not covered
 
 A client that is closed or dies reports "unknown" at once, or not at all. Its write can be taken up until the attempt's deadline.
-A client or an owner of 0.2.0 has no deadlines, and behaves as before.
+A client or an owner of 0.2.0 has no deadlines. Since 0.4.0 [neither is accepted](one-release-back.md).

@@ -19,6 +19,7 @@ import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.protocol.Transaction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -34,6 +35,7 @@ import java.util.stream.Stream;
 record CacheWire(Address address) implements Wire {
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
   private static final long CONTROL_CALL = Long.MIN_VALUE;
+  private static final ServerTime DISTANT = new ServerTime(Long.MAX_VALUE / 2, Long.MAX_VALUE);
   private static final int HELLO = 1;
   private static final int WELCOME = 2;
 
@@ -81,16 +83,16 @@ record CacheWire(Address address) implements Wire {
             new Request.RelayPause(new Request.Pause(1, 0, new long[] {key.position()})),
             new Request.Resume(1),
             new Request.Reserve(2 << 20),
-            new Request.Write(1, Transaction.of(key, Bytes.utf8("value"))),
-            new Request.Write(1, Transaction.of(key, null)),
-            new Request.Write(1, batch),
+            new Request.Write(1, Transaction.of(key, Bytes.utf8("value")), DISTANT, false),
+            new Request.Write(1, Transaction.of(key, null), DISTANT, false),
+            new Request.Write(1, batch, DISTANT, false),
             new Request.ListKeys(1, false, true, new PageRequest(prefix, key, 10)),
             new Request.Ping(),
             new Request.Recalled(1),
             new Request.Scan(new Interval(Long.MIN_VALUE, Long.MAX_VALUE), key),
             new Request.Stats(),
             new Request.AwaitMap(0),
-            new Reply.Pong(1, 0))
+            new Reply.Pong(1, 0, DISTANT, 0))
         .map(CacheMessage.PROTOCOL.codec()::encode)
         .toList();
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys how many there are
  * @param hash the sum of their hashes, which chosen keys can keep the same
  * @param digest the SHA-256 of the digest before the last key, that key's version, and that key. It
- *     travels in an optional field, and is null if the client sent none.
+ *     travels in a field at the message's end, and is null only until that has been read.
  */
 public record Fingerprint(int keys, long hash, @Nullable Bytes digest) {
   static final int DIGEST_BYTES = 32;
@@ -45,11 +45,6 @@ public record Fingerprint(int keys, long hash, @Nullable Bytes digest) {
   private static Fingerprint readFrom(ByteBuf in) {
     int keys = in.readInt();
     return new Fingerprint(keys, in.readLong(), keys == 0 ? EMPTY.digest : null);
-  }
-
-  /** Whether {@code found} stands for the same list, by all that this one has. */
-  public boolean matches(Fingerprint found) {
-    return digest == null ? keys == found.keys && hash == found.hash : equals(found);
   }
 
   /** The fingerprint of this list with one more key at its end. */

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  *       has no bytes, 4 a key, 5 the digests of a write's {@link Fingerprint}s, and 6 an {@link
  *       AbsenceColumn}. A field that says something of each key is a column, in the order of the
  *       keys.
- *   <li>A message of an unknown type, or with an unknown case inside, is read as {@link
- *       Request.Unsupported}. A server refuses that request and keeps the link. A client closes the
- *       link, since the message could be a recall: a server may send a new type of reply only to a
- *       client that has asked for it.
+ *   <li>A message of an unknown type, with an unknown case inside, or without a field that a
+ *       promise rests on, is read as {@link Request.Unsupported}. A server refuses that request and
+ *       keeps the link. A client closes the link, since the message could be a recall: a server may
+ *       send a new type of reply only to a client that has asked for it.
  * </ul>
  */
 record OpenEndedCodec(Codec<CacheMessage> known) implements Codec<CacheMessage> {
@@ -50,6 +50,13 @@ record OpenEndedCodec(Codec<CacheMessage> known) implements Codec<CacheMessage> 
 
   static @Nullable Key readOptionalKey(ByteBuf in) {
     return isNext(KEY_FIELD, in) ? KEY.read(in.skipBytes(1)) : null;
+  }
+
+  /** Has a message read as {@link Request.Unsupported} unless a field that it needs is there. */
+  static void require(boolean isThere) {
+    if (!isThere) {
+      throw new UnknownCaseException("the message lacks a field that a promise rests on");
+    }
   }
 
   static boolean isNext(int number, ByteBuf in) {

@@ -184,27 +184,17 @@ public sealed interface Reply extends CacheMessage
    * @param recalls as in {@link Answers}
    */
   @Tag(70)
-  record Pong(long mapEpoch, long leaseNanos, @Nullable ServerTime time, long recalls)
-      implements Reply {
+  record Pong(long mapEpoch, long leaseNanos, ServerTime time, long recalls) implements Reply {
     /** By hand, for the optional fields. */
     static final Codec<Pong> CODEC =
         Codec.of(
             (pong, out) -> {
-              ServerTime.writeOptional(
-                  pong.time, out.writeLong(pong.mapEpoch).writeLong(pong.leaseNanos));
+              pong.time.writeField(out.writeLong(pong.mapEpoch).writeLong(pong.leaseNanos));
               RecallCount.write(pong.recalls, out);
             },
             in ->
                 new Pong(
-                    in.readLong(),
-                    in.readLong(),
-                    ServerTime.readOptional(in),
-                    RecallCount.read(in)));
-
-    /** With neither optional field. */
-    public Pong(long mapEpoch, long leaseNanos) {
-      this(mapEpoch, leaseNanos, null, 0);
-    }
+                    in.readLong(), in.readLong(), ServerTime.readField(in), RecallCount.read(in)));
   }
 
   /**

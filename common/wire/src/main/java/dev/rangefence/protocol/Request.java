@@ -64,15 +64,14 @@ public sealed interface Request extends CacheMessage {
    *     reader's pause short than be refused (S5)
    */
   @Tag(2)
-  record Write(
-      long mapEpoch, Transaction transaction, @Nullable ServerTime deadline, boolean lastTry)
+  record Write(long mapEpoch, Transaction transaction, ServerTime deadline, boolean lastTry)
       implements Request {
     /** By hand, for speed and for the optional fields. */
     static final Codec<Write> CODEC =
         Codec.of(
             (write, out) -> {
               write.transaction.writeTo(out.writeLong(write.mapEpoch));
-              ServerTime.writeOptional(write.deadline, out);
+              write.deadline.writeField(out);
               OpenEndedCodec.writeFlag(write.lastTry, out);
               write.transaction.writeDigests(out);
               write.transaction.writeAbsences(out);
@@ -80,16 +79,11 @@ public sealed interface Request extends CacheMessage {
             in -> {
               long mapEpoch = in.readLong();
               Transaction transaction = Transaction.readFrom(in);
-              ServerTime deadline = ServerTime.readOptional(in);
+              ServerTime deadline = ServerTime.readField(in);
               boolean lastTry = OpenEndedCodec.readFlag(in);
               return new Write(
                   mapEpoch, transaction.withDigests(in).withAbsences(in), deadline, lastTry);
             });
-
-    /** A write with no deadline. */
-    public Write(long mapEpoch, Transaction transaction) {
-      this(mapEpoch, transaction, null, false);
-    }
   }
 
   /**
@@ -121,30 +115,25 @@ public sealed interface Request extends CacheMessage {
    * Key}. Any server answers, and caches none of it. Pages are not one snapshot.
    *
    * @param after the last key of the page before, or null to begin
-   * @param takesEmptyPage whether the client can go on from {@link Reply.Page#passed}
    */
   @Tag(5)
-  record Scan(Interval interval, @Nullable Key after, boolean takesEmptyPage) implements Request {
+  record Scan(Interval interval, @Nullable Key after) implements Request {
     private record Fixed(Interval interval, @Nullable Key after) {}
 
     private static final Codec<Fixed> FIXED = Codec.of(Fixed.class);
 
-    /** By hand, for the optional field. */
+    /** The flag says that the client can go on from {@link Reply.Page#passed}. */
     static final Codec<Scan> CODEC =
         Codec.of(
             (scan, out) -> {
               FIXED.write(new Fixed(scan.interval, scan.after), out);
-              OpenEndedCodec.writeFlag(scan.takesEmptyPage, out);
+              OpenEndedCodec.writeFlag(true, out);
             },
             in -> {
               Fixed fixed = FIXED.read(in);
-              return new Scan(fixed.interval, fixed.after, OpenEndedCodec.readFlag(in));
+              OpenEndedCodec.require(OpenEndedCodec.readFlag(in));
+              return new Scan(fixed.interval, fixed.after);
             });
-
-    /** One that takes only pages with rows, but for the last. */
-    public Scan(Interval interval, @Nullable Key after) {
-      this(interval, after, false);
-    }
   }
 
   /** Gets {@link CacheStats}. */

@@ -2,7 +2,6 @@ package dev.rangefence.protocol;
 
 import dev.rangefence.core.time.Clock;
 import io.netty.buffer.ByteBuf;
-import org.jspecify.annotations.Nullable;
 
 /** A moment, by both clocks of one cache server (C10). */
 public record ServerTime(long nanos, long wallMillis) {
@@ -22,16 +21,13 @@ public record ServerTime(long nanos, long wallMillis) {
     return server.nanos() - nanos >= 0 || server.wallMillis() >= wallMillis;
   }
 
-  /** Writes it as an optional field (see {@link OpenEndedCodec}). */
-  static void writeOptional(@Nullable ServerTime time, ByteBuf out) {
-    if (time != null) {
-      out.writeByte(FIELD).writeByte(BYTES).writeLong(time.nanos).writeLong(time.wallMillis);
-    }
+  /** Writes it as a numbered field (see {@link OpenEndedCodec}). */
+  void writeField(ByteBuf out) {
+    out.writeByte(FIELD).writeByte(BYTES).writeLong(nanos).writeLong(wallMillis);
   }
 
-  static @Nullable ServerTime readOptional(ByteBuf in) {
-    return OpenEndedCodec.enterField(FIELD, BYTES, in)
-        ? new ServerTime(in.readLong(), in.readLong())
-        : null;
+  static ServerTime readField(ByteBuf in) {
+    OpenEndedCodec.require(OpenEndedCodec.enterField(FIELD, BYTES, in));
+    return new ServerTime(in.readLong(), in.readLong());
   }
 }

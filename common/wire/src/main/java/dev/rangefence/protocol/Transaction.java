@@ -84,6 +84,7 @@ public record Transaction(
   /** The same with the digests of that field, if it is next. */
   Transaction withDigests(ByteBuf in) {
     if (!in.isReadable() || in.getByte(in.readerIndex()) != DIGESTS_FIELD) {
+      OpenEndedCodec.require(prefixChecks.stream().allMatch(check -> check.expected.keys() == 0));
       return this;
     }
     int bytes = Lengths.read(in.skipBytes(1), Limits.MAX_FRAME_BYTES, 1);

@@ -40,12 +40,10 @@ final class FingerprintTest {
   }
 
   @Test
-  void theSumCountsOnlyIfNoDigestWasSent() {
-    Fingerprint forged = new Fingerprint(1, ONE.hash(), Fingerprint.EMPTY.digest());
+  void aCheckWithOnlyTheSumIsRefused() {
+    byte[] sent = CacheMessage.CODEC.encode(checking(withoutDigest(ONE)));
 
-    assertThat(ONE.matches(forged)).isFalse();
-    assertThat(withoutDigest(ONE).matches(ONE)).isTrue();
-    assertThat(withoutDigest(ONE).matches(Fingerprint.EMPTY.plus(KEY, new Version(2)))).isFalse();
+    assertThat(CacheMessage.CODEC.decode(sent)).isEqualTo(new Request.Unsupported());
   }
 
   private static Fingerprint withoutDigest(Fingerprint print) {

@@ -111,7 +111,7 @@ final class ReadCodecsTest {
 
   @Example
   void optionalFieldsOfALaterReleaseAreSkippedUnlessTheyAreCutShort() {
-    CacheMessage pong = new Reply.Pong(7, 1000);
+    CacheMessage pong = new Reply.Pong(7, 1000, new ServerTime(1, 2), 0);
     byte[] known = CODEC.encode(pong);
 
     assertThat(CODEC.decode(Unpooled.wrappedBuffer(known, new byte[] {3, 2, 9, 9, 4, 0})))

@@ -15,7 +15,12 @@ import org.junit.jupiter.api.Test;
 final class WriteCodecsTest {
   private static final Key KEY = Key.of("{t}a");
 
-  record DerivedWrite(long mapEpoch, Transaction transaction) {}
+  record DerivedWrite(
+      long mapEpoch, Transaction transaction, byte field, byte length, ServerTime deadline) {}
+
+  record UndatedWrite(byte tag, long mapEpoch, Transaction transaction) {}
+
+  record UndatedPong(byte tag, long mapEpoch, long leaseNanos) {}
 
   record DerivedCommitted(Version version, List<Key> removed) {}
 
@@ -30,9 +35,26 @@ final class WriteCodecsTest {
 
     assertSameFormat(
         Request.Write.CODEC,
-        new Request.Write(7, transaction),
+        new Request.Write(7, transaction, new ServerTime(1, 2), false),
         DerivedWrite.class,
-        new DerivedWrite(7, transaction));
+        new DerivedWrite(7, transaction, (byte) 1, (byte) 16, new ServerTime(1, 2)));
+  }
+
+  /** It could land at any time, on top of a later write (C10). */
+  @Test
+  void aWriteWithNoDeadlineIsRefused() {
+    UndatedWrite write = new UndatedWrite((byte) 2, 7, Transaction.of(KEY, Bytes.EMPTY));
+
+    assertThat(CacheMessage.CODEC.decode(Codec.of(UndatedWrite.class).encode(write)))
+        .isEqualTo(new Request.Unsupported());
+  }
+
+  @Test
+  void soIsAServerThatTellsNoTime() {
+    UndatedPong pong = new UndatedPong((byte) 70, 7, 0);
+
+    assertThat(CacheMessage.CODEC.decode(Codec.of(UndatedPong.class).encode(pong)))
+        .isEqualTo(new Request.Unsupported());
   }
 
   @Test

@@ -53,7 +53,6 @@ final class FakeCluster {
   Duration refusalsTake = Duration.ZERO;
   Duration leaseTime = LEASE;
   boolean offersLeases;
-  boolean tellsTime = true;
 
   /** Writes are answered one after another, each so long after the last. */
   Duration writesTake = Duration.ZERO;
@@ -212,7 +211,7 @@ final class FakeCluster {
     }
 
     private Reply pong() {
-      ServerTime now = tellsTime ? ServerTime.now(link.loop().clock()) : null;
+      ServerTime now = ServerTime.now(link.loop().clock());
       return new Reply.Pong(map.epoch(), LEASE.toNanos(), now, recalls);
     }
 

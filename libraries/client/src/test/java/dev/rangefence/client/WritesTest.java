@@ -227,17 +227,6 @@ class WritesTest {
     assertThat(outcomes).allMatch(outcome -> world.await(outcome) instanceof Refused);
   }
 
-  @Test
-  void aWriteToAServerOfAReleaseThatTellsNoTimeHasNoDeadline() {
-    cluster.tellsTime = false;
-    world.runFor(ofSeconds(10));
-
-    assertThat(world.await(write())).isInstanceOf(Committed.class);
-    assertThat(cluster.heard(Request.Write.class))
-        .singleElement()
-        .matches(w -> w.deadline() == null);
-  }
-
   private List<CompletableFuture<WriteOutcome>> burst(int count, Duration timeout) {
     return Stream.generate(() -> client.write(KEY, VALUE, Condition.always(), timeout))
         .limit(count)

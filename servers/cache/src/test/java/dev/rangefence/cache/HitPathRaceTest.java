@@ -27,6 +27,7 @@ import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.HolderId;
@@ -159,7 +160,11 @@ final class HitPathRaceTest {
           cache
               .shards()
               .write(
-                  new Request.Write(1, Transaction.of(key, Bytes.EMPTY)),
+                  new Request.Write(
+                      1,
+                      Transaction.of(key, Bytes.EMPTY),
+                      new ServerTime(Long.MAX_VALUE / 2, Long.MAX_VALUE),
+                      false),
                   new WriteGate.Sender(),
                   reply::complete);
           if (reply.get() instanceof Reply.Committed(Version written, _)) {

@@ -9,6 +9,7 @@ import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
@@ -16,6 +17,7 @@ import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.LentBytes;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -47,10 +49,12 @@ final class RawClient implements Receiver<CacheMessage> {
   int sharedValues;
   boolean takesLeases;
   boolean acknowledges = true;
+  private final Clock serverClock;
   private final Link<CacheMessage> link;
   private final Map<Long, Consumer<CacheMessage>> calls = new HashMap<>();
 
-  RawClient(SimProcess process, String server) {
+  RawClient(SimProcess process, String server, Clock serverClock) {
+    this.serverClock = serverClock;
     this.process = process;
     this.link =
         process.call(() ->
@@ -73,7 +77,8 @@ final class RawClient implements Receiver<CacheMessage> {
   }
 
   CompletableFuture<CacheMessage> write(Transaction transaction) {
-    return call(new Request.Write(mapEpoch, transaction));
+    ServerTime distant = ServerTime.now(serverClock).plusNanos(Duration.ofHours(1).toNanos());
+    return call(new Request.Write(mapEpoch, transaction, distant, false));
   }
 
   /** The value, "absent", or the name of the refusal. */

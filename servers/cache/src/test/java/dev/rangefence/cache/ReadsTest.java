@@ -30,7 +30,7 @@ final class ReadsTest extends Story {
     Key deleted = Key.of("deleted");
     a.stores().passedTombstone = deleted;
     Runnable letPageReturn = a.stores().scans.shut();
-    CompletableFuture<CacheMessage> page = client.call(new Request.Scan(Interval.ALL, null, true));
+    CompletableFuture<CacheMessage> page = client.call(new Request.Scan(Interval.ALL, null));
     world.runFor(Duration.ofMillis(300));
     a.stores().passedTombstone = null;
 

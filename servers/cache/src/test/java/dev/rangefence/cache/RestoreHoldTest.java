@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 final class RestoreHoldTest extends Story {
-  private static final Request SCAN = new Request.Scan(Interval.ALL, null, true);
+  private static final Request SCAN = new Request.Scan(Interval.ALL, null);
 
   @Test
   void whatWaitsForStorageAsARestoreBeginsIsRefused() {

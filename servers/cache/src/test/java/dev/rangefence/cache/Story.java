@@ -70,7 +70,10 @@ abstract class Story {
 
   final RawClient clientOf(Node node) {
     RawClient made =
-        new RawClient(world.process("client-" + ++clients, Role.CLIENT), node.identity().name());
+        new RawClient(
+            world.process("client-" + ++clients, Role.CLIENT),
+            node.identity().name(),
+            node.clock());
     made.mapEpoch = Math.max(1, epoch);
     return made;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
@@ -19,7 +20,9 @@ class ReachabilityTest {
     server.serve(
         CacheMessage.PROTOCOL,
         List.of(server.loop()),
-        link -> (call, _) -> link.send(call, new Reply.Pong(1, 0)));
+        link ->
+            (call, _) ->
+                link.send(call, new Reply.Pong(1, 0, ServerTime.now(link.loop().clock()), 0)));
     return server;
   }
 

@@ -68,7 +68,7 @@ public final class Connection implements Receiver<CacheMessage> {
   private final WriteLine writes;
   private final Map<Long, Call> sent = new LinkedHashMap<>();
   private final FailureDetector detector = new FailureDetector(window, sent.values());
-  private final RecallCount recalls = new RecallCount();
+  private final HandledRecalls recalls = new HandledRecalls();
 
   private State state = State.CONNECTING;
   private @Nullable Failure problem;
@@ -375,7 +375,7 @@ public final class Connection implements Receiver<CacheMessage> {
       onReply(callNumber, reply);
       onWritable();
     } else {
-      close(Closure.lost("the server sent a request"));
+      close(Closure.lost("the server is of a release that this client cannot work with"));
     }
   }
 

@@ -18,22 +18,15 @@ public final class ServerClock {
   private final Runnable ask;
   private @Nullable ServerTime reading;
   private long heardNanos;
-  private boolean told = true;
 
   /** Takes the way to ask for a new reading. */
   ServerClock(Runnable ask) {
     this.ask = ask;
   }
 
-  void heard(@Nullable ServerTime time, long nowNanos) {
+  void heard(ServerTime time, long nowNanos) {
     reading = time;
-    told = time != null;
     heardNanos = nowNanos;
-  }
-
-  /** False once the server has turned out to be of a release that knows no deadlines. */
-  public boolean takesDeadlines() {
-    return told;
   }
 
   /**

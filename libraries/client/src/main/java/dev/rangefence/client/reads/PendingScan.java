@@ -55,7 +55,7 @@ public final class PendingScan extends Operation<Page> {
 
     @Override
     public Request send() {
-      return new Request.Scan(Interval.ALL, after, true);
+      return new Request.Scan(Interval.ALL, after);
     }
 
     @Override

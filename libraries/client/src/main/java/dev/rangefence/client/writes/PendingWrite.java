@@ -91,9 +91,6 @@ public final class PendingWrite<T> extends Operation<T> {
 
   private volatile boolean inDoubt;
 
-  /** Whether it has had a turn at a server that takes no deadlines. */
-  private volatile boolean undated;
-
   private int refusals;
   private long attemptNanos;
 
@@ -192,7 +189,7 @@ public final class PendingWrite<T> extends Operation<T> {
   /** An attempt that leaves after this look has expired, so its owner refuses it (C10). */
   @Override
   public void endFromOutside(Failure failure) {
-    future.complete(toResult.apply(outcomeOf(failure, inDoubt || undated)));
+    future.complete(toResult.apply(outcomeOf(failure, inDoubt)));
   }
 
   @Override
@@ -274,9 +271,6 @@ public final class PendingWrite<T> extends Operation<T> {
       if (isCalledOff()) {
         return;
       }
-      if (!connection.serverClock().takesDeadlines()) {
-        undated = true;
-      }
       long nowNanos = nowNanos();
       long leftNanos = deadlineNanos - nowNanos;
       if (leftNanos <= 0) {
@@ -306,7 +300,7 @@ public final class PendingWrite<T> extends Operation<T> {
     public boolean takeDeadline() {
       long nowNanos = nowNanos();
       liveUntilNanos = nowNanos;
-      if (asking || !connection.serverClock().takesDeadlines()) {
+      if (asking) {
         return true;
       }
       long leftNanos = deadlineNanos - nowNanos;
@@ -326,7 +320,10 @@ public final class PendingWrite<T> extends Operation<T> {
       inDoubt = true;
       obstacle = null;
       return new Request.Write(
-          mapEpoch, transaction, deadline, deadlineNanos - sentNanos < 2 * ATTEMPT_NANOS);
+          mapEpoch,
+          transaction,
+          Objects.requireNonNull(deadline),
+          deadlineNanos - sentNanos < 2 * ATTEMPT_NANOS);
     }
 
     @Override

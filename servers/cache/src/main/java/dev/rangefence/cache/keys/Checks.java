@@ -269,7 +269,7 @@ final class Checks {
       if (page.more() && seen.keys() < check.expected().keys()) {
         listener.progressed();
         shard.loop().execute(() -> readAfter(page.entries().getLast().key()));
-      } else if (!page.more() && check.expected().matches(seen)) {
+      } else if (!page.more() && check.expected().equals(seen)) {
         passOne();
       } else {
         end(() -> listener.failed(check.prefix().asKey(), Version.ABSENT));

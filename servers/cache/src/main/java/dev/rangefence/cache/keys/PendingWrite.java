@@ -7,7 +7,6 @@ import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
-import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -55,9 +54,9 @@ final class PendingWrite {
     this.timer = timeouts.schedule(MAX_WAIT_NANOS, onTimer);
   }
 
-  /** Work on its checks is no waiting, so its time starts again if its client has set an end. */
+  /** Work on its checks is no waiting, so its time starts again, up to its client's deadline. */
   void noteProgress() {
-    if (request.deadline() != null && !replied) {
+    if (!replied) {
       timer.cancel();
       deadlineNanos = clock.nanos() + MAX_WAIT_NANOS;
       timer = timeouts.schedule(MAX_WAIT_NANOS, onTimer);
@@ -71,19 +70,14 @@ final class PendingWrite {
 
   /** The time until its deadline if its client has so little that it must not queue, or else 0. */
   long hurryNanos() {
-    ServerTime deadline = request.deadline();
-    long leftNanos = deadline == null ? MAX_WAIT_NANOS : deadline.nanos() - clock.nanos();
+    long leftNanos = request.deadline().nanos() - clock.nanos();
     return request.lastTry() && leftNanos < MAX_WAIT_NANOS ? Math.max(1, leftNanos) : 0;
   }
 
   /** How long it can still wait, and then reach storage. */
   long nanosToSpare() {
-    ServerTime deadline = request.deadline();
     long nowNanos = clock.nanos();
-    long leftNanos =
-        Math.min(
-            deadlineNanos - nowNanos,
-            deadline == null ? MAX_WAIT_NANOS : deadline.nanos() - nowNanos);
+    long leftNanos = Math.min(deadlineNanos - nowNanos, request.deadline().nanos() - nowNanos);
     return Math.max(0, leftNanos - MARGIN_NANOS);
   }
 
@@ -119,8 +113,7 @@ final class PendingWrite {
 
   /** C10: its client may have given up on it, and written again. */
   private boolean hasExpired() {
-    ServerTime deadline = request.deadline();
-    return deadline != null && deadline.hasPassed(clock);
+    return request.deadline().hasPassed(clock);
   }
 
   /** Notes how to take the write out of the place where it now waits, if its time runs out. */

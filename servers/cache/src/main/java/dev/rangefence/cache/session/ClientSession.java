@@ -267,8 +267,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
           } else if (awaitsRestore()) {
             refuse(call, restoreDecline());
           } else if (page.entries().isEmpty() && next != null) {
-            if (scan.takesEmptyPage()
-                && next.after() != null
+            if (next.after() != null
                 && link.loop().clock().nanos() - startNanos > MAX_EMPTY_SCAN_NANOS) {
               link.send(call, new Reply.Page(List.of(), true, next.after()));
             } else {

@@ -12,6 +12,7 @@ import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.protocol.map.RangeMap;
 import java.util.List;
@@ -32,6 +33,7 @@ final class MadeUpClient implements Receiver<CacheMessage> {
   private static final List<Bytes> VALUES =
       Stream.of(16, 200, 200, 1000, 3000, 30_000).map(n -> Bytes.wrap(new byte[n])).toList();
   private static final int WRITE_ONE_IN = 8;
+  private static final long WRITE_NANOS = 60_000_000_000L;
   private static final int MAX_KEYS_PER_READ = 8;
 
   private final Link<CacheMessage> link;
@@ -86,7 +88,11 @@ final class MadeUpClient implements Receiver<CacheMessage> {
       Key key = KEYS.get(random.nextInt(KEYS.size() * 7 / 8));
       int choice = random.nextInt(VALUES.size() + 1);
       Bytes value = choice < VALUES.size() ? VALUES.get(choice) : null;
-      return new Request.Write(epoch, Transaction.of(key, value));
+      return new Request.Write(
+          epoch,
+          Transaction.of(key, value),
+          ServerTime.now(link.loop().clock()).plusNanos(WRITE_NANOS),
+          false);
     }
     int count = 1 + random.nextInt(MAX_KEYS_PER_READ);
     AskBatch asks = new AskBatch(count);

@@ -8,7 +8,7 @@ import dev.rangefence.protocol.Reply;
  * that its server has forgotten, and the acknowledgement of a later recall would let the write
  * through at once.
  */
-final class RecallCount {
+final class HandledRecalls {
   private long handled;
 
   void countHandled() {
