@@ -43,14 +43,17 @@ record Caller(PrintWriter record, String name, Door door) {
     String test = write.test().equals("is") ? "=" + write.basis().name() : write.test();
     // Redis's DEL says whether the key was there.
     boolean del = door instanceof Redis && write.name().equals(Door.NONE) && test.equals("any");
-    note(
-        "write",
-        write.key(),
-        write.name(),
-        del ? "present" : test,
-        startNanos,
-        System.nanoTime(),
-        outcome);
+    // The gateway has no one command for this, and the limit of 2 s is one command's.
+    boolean inSteps = door instanceof Redis && write.name().equals(Door.NONE) && write.isIfAbsent();
+    (inSteps ? as("watcher", door) : this)
+        .note(
+            "write",
+            write.key(),
+            write.name(),
+            del ? "present" : test,
+            startNanos,
+            System.nanoTime(),
+            outcome);
     return outcome.word();
   }
 

@@ -19,7 +19,11 @@ interface Door {
   record Outcome(String word, String version) {}
 
   /** {@code test} is any, present or is. The last holds if the key is still as in {@code basis}. */
-  record Write(String key, String name, String test, Seen basis) {}
+  record Write(String key, String name, String test, Seen basis) {
+    boolean isIfAbsent() {
+      return test.equals("is") && basis.equals(ABSENT);
+    }
+  }
 
   /**
    * A batch, with a name or {@link #NONE} for each key. Unless null, {@code guard} must still be as

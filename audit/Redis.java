@@ -100,7 +100,11 @@ record Redis(int port, Access access, Queue<Wire> idle) implements Door {
   public Outcome write(Write write) throws IOException {
     String key = write.key();
     String version = write.basis().version();
-    if (write.name().equals(NONE)) {
+    if (write.isIfAbsent()) {
+      return write.name().equals(NONE)
+          ? deleteIfAbsent(key)
+          : outcome(call(List.of("SET", key, Door.valueOf(write.name()), "NX")));
+    } else if (write.name().equals(NONE)) {
       return outcome(
           call(write.test().equals("is") ? List.of("RF.CAD", key, version) : List.of("DEL", key)));
     }
@@ -112,6 +116,23 @@ record Redis(int port, Access access, Queue<Wire> idle) implements Door {
               case "present" -> List.of("SET", key, value, "XX");
               default -> List.of("SET", key, value);
             }));
+  }
+
+  /** Goes on with the version of each conflict, for as long as that is one of an absence. */
+  private Outcome deleteIfAbsent(String key) throws IOException {
+    List<String> reply = call(List.of("RF.GET", key, "EXACT"));
+    if (reply.getFirst().startsWith("-")) {
+      return new Outcome("refused", NONE);
+    }
+    String version = reply.get(1);
+    while (version.startsWith("-")) {
+      reply = call(List.of("RF.CAD", key, version));
+      if (!reply.getFirst().startsWith("-CONFLICT")) {
+        return outcome(reply);
+      }
+      version = reply.getFirst().split(" ", 3)[1];
+    }
+    return new Outcome("conflict", NONE);
   }
 
   static Outcome outcome(List<String> reply) {

@@ -102,7 +102,9 @@ class BadInputIT {
     Address everywhere = new Address("0.0.0.0", ports.port(0));
     cli.run("cache", "--listen", everywhere, "--advertise", Address.loopback(ports.port(0)))
         .fails(2, "without certificates");
-    cli.run("gateway", "--http", everywhere).fails(2, "without certificates");
+    cli.run("gateway").fails(2, "needs --plain-writes");
+    cli.run("gateway", "--plain-writes", "none", "--http", everywhere)
+        .fails(2, "without certificates");
   }
 
   @Test

@@ -63,6 +63,7 @@ final class PostgresIT {
       ClusterSpec spec =
           ClusterSpec.defaults()
               .withStore(both)
+              .withPlainWrites("*")
               .withCount(Role.CONTROLLER, 1)
               .withCount(Role.CACHE, 2)
               .withSetting(Role.CONTROLLER, "sharder", "off");

@@ -4,7 +4,9 @@ import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.Keyring;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.gateway.PlainWriters;
 import dev.rangefence.launcher.Output;
 import dev.rangefence.launcher.StoreAddress;
 import dev.rangefence.launcher.roles.NodeFlags;
@@ -60,6 +62,14 @@ final class UpCommand extends TargetedCommand {
   private @Nullable String store = System.getenv("RANGEFENCE_STORE");
 
   @Option(
+      names = "--" + PlainWriters.SETTING,
+      paramLabel = "USERS",
+      description =
+          "Who may send the gateways SET, DEL, MULTI and WATCH: none, users' names, or * (default:"
+              + " RANGEFENCE_PLAIN_WRITES, or as before, or none). A change restarts the gateways.")
+  private String plainWrites = System.getenv().getOrDefault("RANGEFENCE_PLAIN_WRITES", "");
+
+  @Option(
       names = "--set",
       paramLabel = "ROLE.NAME=VALUE",
       description =
@@ -97,6 +107,7 @@ final class UpCommand extends TargetedCommand {
    * Only a new folder shows that a new cluster is meant: an old one may have lost its data (I8).
    */
   private LocalCluster make(Path folder, ClusterSpec spec) throws IOException {
+    PlainWriters.parse(spec.plainWrites()).requireUsableWith(spec.tls());
     return closed ? LocalCluster.createClosed(folder, spec) : LocalCluster.create(folder, spec);
   }
 
@@ -133,6 +144,7 @@ final class UpCommand extends TargetedCommand {
     for (Setting setting : settings.entrySet().stream().map(Setting::of).toList()) {
       spec = spec.withSetting(setting.role(), setting.name(), setting.value());
     }
+    spec = plainWrites.isEmpty() ? spec : spec.withPlainWrites(plainWrites);
     spec = faults ? spec.withFaults() : spec;
     spec = tls ? spec.withTls() : spec;
     return store == null ? spec : spec.withStore(store);
@@ -155,6 +167,11 @@ final class UpCommand extends TargetedCommand {
             throw new IllegalArgumentException("with --closed, an existing folder gets no nodes");
           }
         });
+    if (!plainWrites.isEmpty() && !plainWrites.equals(made.plainWrites())) {
+      PlainWriters.parse(plainWrites).requireUsableWith(made.tls());
+      cluster.set(Role.GATEWAY, PlainWriters.SETTING, plainWrites);
+      cluster.nodes(Role.GATEWAY).forEach(LocalNode::stop);
+    }
     settings.entrySet().stream()
         .map(Setting::of)
         .forEach(s -> cluster.set(s.role(), s.name(), s.value()));
@@ -189,6 +206,13 @@ final class UpCommand extends TargetedCommand {
     System.out.println("\nStatus page: " + cluster.nodes(Role.CONTROLLER).getFirst().http("/"));
     if (cluster.spec().tls()) {
       System.out.println("Credentials: " + cluster.keyring().ofUser(Keyring.ADMIN).path());
+    }
+    if (!cluster.nodes(Role.GATEWAY).isEmpty()
+        && cluster.spec().plainWrites().equals(PlainWriters.NONE)) {
+      System.out.println(
+          "Redis clients write with RF.CAS, RF.CAD and RF.BATCH. SET, DEL, MULTI and WATCH can be"
+              + " applied late or twice,\n"
+              + "so they are off. To turn them on, repeat this command with --plain-writes '*'");
     }
   }
 }

@@ -59,6 +59,7 @@ class FuzzIT {
               .withSetting(Role.CACHE, "memory", "32m")
               .withSetting(Role.CACHE, "threads", 2)
               .withSetting(Role.GATEWAY, "copy-memory", "8m")
+              .withPlainWrites("*")
               .withJvmOptions(Role.CACHE, CAPS)
               .withJvmOptions(Role.GATEWAY, CAPS));
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
@@ -26,7 +27,7 @@ final class Counters {
 
   private static final int SHARED = 48;
 
-  /** The last is for {@link #raiseSpare} alone. */
+  /** The last is for {@link #prepareSpare} alone. */
   private final List<Counter> counters =
       IntStream.rangeClosed(0, SHARED).mapToObj(Counter::new).toList();
 
@@ -34,11 +35,11 @@ final class Counters {
   void work(StockClient.Connection redis, int round) throws IOException, InterruptedException {
     Counter counter = counters.get(round % SHARED);
     long atLeast = counter.highestSeen.get();
-    String reply = redis.call("RF.GET " + counter.key);
+    String reply = redis.call("RF.GET " + counter.key + " EXACT");
     if (reply.startsWith("-UNAVAILABLE")) {
       return;
     }
-    assertThat(reply).matches("\\+\\d* \\d+");
+    assertThat(reply).matches("\\+\\d* -?\\d+");
     String[] words = reply.substring(1).split(" ", -1);
     long count = words[0].isEmpty() ? 0 : Long.parseLong(words[0]);
     assertThat(count).as(counter.key).isGreaterThanOrEqualTo(atLeast);
@@ -48,9 +49,13 @@ final class Counters {
     }
   }
 
-  /** Tries to raise a counter with no read before, which a fault could stop. Call it once. */
-  String raiseSpare(StockClient.Connection redis) throws IOException, InterruptedException {
-    return raise(redis, counters.getLast(), "0", 1);
+  /**
+   * Reads a counter now, so that the write that it returns needs no read, which a fault could stop.
+   */
+  Callable<String> prepareSpare(StockClient.Connection redis)
+      throws IOException, InterruptedException {
+    String version = redis.lastWordOf("RF.GET " + counters.getLast().key + " EXACT");
+    return () -> raise(redis, counters.getLast(), version, 1);
   }
 
   private String raise(StockClient.Connection redis, Counter counter, String version, long to)

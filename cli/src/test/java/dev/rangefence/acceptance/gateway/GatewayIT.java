@@ -17,6 +17,7 @@ import io.lettuce.core.api.async.RedisAsyncCommands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -42,7 +43,7 @@ class GatewayIT {
 
   @BeforeAll
   static void start() {
-    cluster = LocalCluster.temporary(ClusterSpec.defaults().withFaults());
+    cluster = LocalCluster.temporary(ClusterSpec.defaults().withFaults().withPlainWrites("*"));
     gateway = cluster.node("gateway-1").address();
   }
 
@@ -64,12 +65,35 @@ class GatewayIT {
       assertThat(redis.call("EXISTS " + key + " none")).isEqualTo("+1");
       assertThat(redis.call("SET " + key + " four EX 9")).startsWith("-ERR").contains("expiry");
       assertThat(redis.call("CLIENT TRACKING ON")).startsWith("-ERR").contains("stale");
-      assertThat(redis.call("RF.CAS " + key + " 0 five")).startsWith("-CONFLICT");
+      assertThat(redis.call("RF.CAS " + key + " 5 five")).startsWith("-CONFLICT");
+      assertThat(redis.call("RF.CAS " + key + " 0 five")).startsWith("-REFUSED");
       assertThat(redis.call("DEL " + key + " none")).startsWith("-CROSSSLOT");
       assertThat(redis.call("MSET " + key + " six {" + key + "}:twin six")).isEqualTo("+OK");
       assertThat(redis.call("DEL " + key + " {" + key + "}:twin {" + key + "}:none"))
           .isEqualTo("+2");
       assertThat(redis.call("RF.GET " + key)).isEqualTo("+ 0");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachClientRunsABatchOnceOnWhatItHasRead(StockClient client) throws Exception {
+    client.assumeInstalled();
+    String tag = "{batch:" + client + "}";
+    try (StockClient.Connection redis = client.connect(gateway)) {
+      String listed = redis.lastWordOf("RF.LIST " + tag + "in/ EXACT");
+      String create = "CAS " + tag + "in/a " + redis.lastWordOf("RF.GET " + tag + "in/a EXACT");
+      String batch = "RF.BATCH " + create + " v IFLIST " + tag + "in/ " + listed;
+
+      assertThat(redis.call(batch)).matches("\\+\\d+");
+      assertThat(redis.call("RF.BATCH IFLIST " + tag + "in/ " + listed))
+          .startsWith("-CONFLICT prefix of clause 1");
+      listed = redis.lastWordOf("RF.LIST " + tag + "in/ EXACT");
+      String remove = "CAD " + tag + "in/a " + redis.lastWordOf("RF.GET " + tag + "in/a");
+      assertThat(redis.call("RF.BATCH IFLIST " + tag + "in/ " + listed + " " + remove))
+          .matches("\\+\\d+");
+      assertThat(redis.call(batch)).matches("-CONFLICT -\\d+ is the key's version in clause 1.*");
+      assertThat(redis.call("RF.BATCH IFEMPTY " + tag)).isEqualTo("+OK");
     }
   }
 
@@ -133,13 +157,14 @@ class GatewayIT {
     try (StockClient.Connection spare = StockClient.LETTUCE.connect(gateway);
         ExecutorService threads = Executors.newCachedThreadPool();
         Churner churner = Churner.start(cluster.access(), 500, 1, _ -> {})) {
+      Callable<String> spareWrite = counters.prepareSpare(spare);
       for (StockClient client : StockClient.values()) {
         if (client.whyMissing().isEmpty()) {
           workers.add(threads.submit(() -> work(client, counters, stop)));
         }
       }
       try {
-        injectFaults(counters, () -> threads.submit(() -> counters.raiseSpare(spare)));
+        injectFaults(counters, () -> threads.submit(spareWrite));
       } finally {
         stop.set(true);
         for (Future<?> worker : workers) {

@@ -28,6 +28,7 @@ class GatewayMemoryIT {
   void anotherClientStillReadsTheLargestValue() throws Exception {
     ClusterSpec spec =
         ClusterSpec.defaults()
+            .withPlainWrites("*")
             .withCount(Role.CONTROLLER, 1)
             .withCount(Role.STORAGE, 1)
             .withCount(Role.CACHE, 1)

@@ -32,13 +32,19 @@ class GatewayTlsIT {
   @Test
   void onlyKnownUsersGetInAndOnlyAsFarAsTheirRights() throws Exception {
     ClusterSpec spec =
-        ClusterSpec.defaults().withTls().withCount(Role.CONTROLLER, 1).withCount(Role.CACHE, 1);
+        ClusterSpec.defaults()
+            .withTls()
+            .withPlainWrites("admin,shop")
+            .withCount(Role.CONTROLLER, 1)
+            .withCount(Role.CACHE, 1);
     try (LocalCluster cluster = LocalCluster.temporary(spec);
         RedisClient lettuce = RedisClient.create()) {
       Keyring keyring = cluster.keyring();
       Login admin = keyring.ofUser(Keyring.ADMIN).login();
       Login shop =
           keyring.setUser("shop", Set.of(Right.READ, Right.WRITE), List.of("{s}a")).login();
+      Login exact =
+          keyring.setUser("exact", Set.of(Right.READ, Right.WRITE), List.of("{s}e")).login();
       Login reader = keyring.setUser("reader", Set.of(Right.READ), List.of()).login();
       Address gateway = cluster.node("gateway-1").address();
       SslOptions trust =
@@ -66,11 +72,27 @@ class GatewayTlsIT {
               () -> limited.mset(new TreeMap<>(Map.of("{s}a1", "v", "{s}b", "v"))))
           .forEach(call -> assertThatThrownBy(call).hasMessageStartingWith("NOPERM"));
 
+      writesOnlyWithVersions(connect(lettuce, gateway, exact));
+
       keyring.removeUser("reader");
       assertThat(Waiting.until(Duration.ofSeconds(30), () -> !mayRead(reading))).isTrue();
       assertThat(Files.readString(cluster.node("gateway-1").log()))
           .doesNotContain(admin.secret(), reader.secret(), "hush-hush");
     }
+  }
+
+  private static void writesOnlyWithVersions(RedisCommands<String, String> redis) {
+    assertThatThrownBy(() -> redis.set("{s}e1", "v")).hasMessageContaining("plain-writes");
+    String grant = "RF.BATCH CAS {s}e1 " + call(redis, "RF.GET {s}e1 EXACT").getLast() + " v";
+    for (String outside : List.of(" CAD {s}a1 5", " IF {s}a1 5", " IFEMPTY {s}")) {
+      assertThatThrownBy(() -> call(redis, grant + outside)).hasMessageStartingWith("NOPERM");
+    }
+    call(redis, grant);
+    assertThat(redis.get("{s}e1")).isEqualTo("v");
+  }
+
+  private static List<Object> call(RedisCommands<String, String> redis, String command) {
+    return StockClient.dispatch(redis, List.of(command.split(" ", -1)));
   }
 
   private static RedisCommands<String, String> connect(RedisClient client, Address to, Login as) {

@@ -23,7 +23,8 @@ import redis.clients.jedis.exceptions.JedisDataException;
 /** MULTI, WATCH and listings, as Jedis sends them to a real cluster. */
 class GatewayTransactionsIT {
   @AutoClose
-  private static final LocalCluster CLUSTER = LocalCluster.temporary(ClusterSpec.defaults());
+  private static final LocalCluster CLUSTER =
+      LocalCluster.temporary(ClusterSpec.defaults().withPlainWrites("*"));
 
   private static final Address GATEWAY = CLUSTER.node("gateway-1").address();
 
@@ -47,8 +48,10 @@ class GatewayTransactionsIT {
                 "PING"))
         .isEqualTo("[old, OK, new, null, 1, 1, 1, PONG]");
     assertThat(redis.mget("{t}a", "{t}b", "{t}c")).containsExactly("new", "x", "x");
-    assertThat(exec(redis, "RF.CAS {t}d 0 v", "RF.GET {t}d")).matches("\\[(\\d+), \\[v, \\1]]");
-    assertThat(exec(redis, "SET {t}a lost", "RF.CAS {t}d 0 w")).startsWith("CONFLICT");
+    String grant =
+        "RF.CAS {t}d " + call(redis, "RF.GET {t}d EXACT").replaceAll("[^-\\d]", "") + " v";
+    assertThat(exec(redis, grant, "RF.GET {t}d")).matches("\\[(\\d+), \\[v, \\1]]");
+    assertThat(exec(redis, "SET {t}a lost", grant)).startsWith("CONFLICT");
     assertThat(redis.get("{t}a")).isEqualTo("new");
   }
 
@@ -84,8 +87,8 @@ class GatewayTransactionsIT {
     other.set("{g}acl", "editor");
     other.del("{g}acl");
 
-    assertThat(call(redis, "RF.CAS {g}acl " + late + " editor")).startsWith("CONFLICT 0");
-    assertThat(exec(redis, "RF.CAS {g}acl " + late + " editor")).startsWith("CONFLICT 0");
+    assertThat(call(redis, "RF.CAS {g}acl " + late + " editor")).startsWith("CONFLICT -");
+    assertThat(exec(redis, "RF.CAS {g}acl " + late + " editor")).startsWith("CONFLICT -");
     assertThat(redis.exists("{g}acl")).isFalse();
     assertThat(exec(redis, "RF.CAS {g}acl " + exactAbsence("{g}acl") + " v")).matches("\\[\\d+]");
     assertThat(call(redis, "RF.CAS {g}new " + exactAbsence("{g}new") + " v")).matches("\\d+");

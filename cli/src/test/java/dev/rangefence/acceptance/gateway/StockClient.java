@@ -53,13 +53,8 @@ enum StockClient {
       return new Connection(
           client::close,
           words -> {
-            CommandArgs<String, String> arguments = new CommandArgs<>(StringCodec.UTF8);
-            words.stream().skip(1).forEach(arguments::add);
             try {
-              ArrayOutput<String, String> output = new ArrayOutput<>(StringCodec.UTF8);
-              return "+"
-                  + flatten(
-                      commands.dispatch(() -> words.getFirst().getBytes(UTF_8), output, arguments));
+              return "+" + flatten(dispatch(commands, words));
             } catch (RedisCommandExecutionException error) {
               return "-" + error.getMessage();
             }
@@ -132,6 +127,11 @@ enum StockClient {
       return exchange.call(List.of(command.split(" ", -1)));
     }
 
+    String lastWordOf(String command) throws IOException, InterruptedException {
+      String reply = call(command);
+      return reply.substring(reply.lastIndexOf(' ') + 1);
+    }
+
     @Override
     public void close() {
       closer.run();
@@ -146,6 +146,14 @@ enum StockClient {
 
   void assumeInstalled() {
     whyMissing().ifPresent(why -> Installed.require(false, this + ", but " + why));
+  }
+
+  /** How Lettuce sends a command for which it has no method. */
+  static List<Object> dispatch(RedisCommands<String, String> redis, List<String> words) {
+    CommandArgs<String, String> arguments = new CommandArgs<>(StringCodec.UTF8);
+    words.stream().skip(1).forEach(arguments::add);
+    return redis.dispatch(
+        () -> words.getFirst().getBytes(UTF_8), new ArrayOutput<>(StringCodec.UTF8), arguments);
   }
 
   private static String flatten(Object reply) {

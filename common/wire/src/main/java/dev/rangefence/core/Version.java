@@ -72,6 +72,12 @@ public record Version(long value, long absence) implements Comparable<Version> {
     return value == 0;
   }
 
+  /** Whether it stands for one state of a key, as a condition must: all do but {@link #ABSENT}. */
+  @Transient
+  public boolean isExact() {
+    return encode() != 0;
+  }
+
   public boolean isAbove(Version other) {
     return value > other.value;
   }

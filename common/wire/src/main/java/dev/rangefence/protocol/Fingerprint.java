@@ -11,6 +11,8 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Fingerprint(int keys, long hash, @Nullable Bytes digest) {
   static final int DIGEST_BYTES = 32;
+  private static final int TEXT_BYTES = Integer.BYTES + Long.BYTES + DIGEST_BYTES;
 
   public static final Fingerprint EMPTY = new Fingerprint(0, 0, Bytes.wrap(new byte[DIGEST_BYTES]));
 
@@ -45,6 +48,22 @@ public record Fingerprint(int keys, long hash, @Nullable Bytes digest) {
   private static Fingerprint readFrom(ByteBuf in) {
     int keys = in.readInt();
     return new Fingerprint(keys, in.readLong(), keys == 0 ? EMPTY.digest : null);
+  }
+
+  /** Undoes {@link #toText}, or throws {@link IllegalArgumentException}. */
+  public static Fingerprint parse(String text) {
+    if (text.length() != 2 * TEXT_BYTES) {
+      throw new IllegalArgumentException("not the digest of a listing");
+    }
+    ByteBuffer parts = ByteBuffer.wrap(HexFormat.of().parseHex(text));
+    byte[] digest = Arrays.copyOfRange(parts.array(), TEXT_BYTES - DIGEST_BYTES, TEXT_BYTES);
+    return new Fingerprint(parts.getInt(), parts.getLong(), Bytes.wrap(digest));
+  }
+
+  /** For a program that checks the list later, or in another process. */
+  public String toText() {
+    ByteBuffer parts = ByteBuffer.allocate(TEXT_BYTES).putInt(keys).putLong(hash);
+    return HexFormat.of().formatHex(parts.put(Raw.array(Objects.requireNonNull(digest))).array());
   }
 
   /** The fingerprint of this list with one more key at its end. */

@@ -84,6 +84,16 @@ public final class Batch {
     return check(lastPage.prefix(), lastPage.fingerprintOfAllPages());
   }
 
+  /**
+   * As {@link #checkUnchanged(Listing)}, for the listing of {@code prefix} that had this {@link
+   * Listing#digest}.
+   *
+   * @throws IllegalArgumentException if the text is no digest
+   */
+  public Batch checkUnchanged(Prefix prefix, String digest) {
+    return check(prefix, Fingerprint.parse(digest));
+  }
+
   private Batch check(Prefix prefix, Fingerprint expected) {
     admit(prefix.asKey());
     prefixChecks.add(new PrefixCheck(prefix, expected));

@@ -64,6 +64,16 @@ public final class Listing {
         new ListCursor(new PageRequest(prefix(), last, cursor.limit()), fingerprintSoFar()));
   }
 
+  /**
+   * A short text that stands for the keys and versions of all pages, for {@link
+   * Batch#checkUnchanged(Prefix, String)} in another process.
+   *
+   * @throws IllegalArgumentException unless this is the last page of a listing from the start
+   */
+  public String digest() {
+    return fingerprintOfAllPages().toText();
+  }
+
   Prefix prefix() {
     return cursor.prefix();
   }

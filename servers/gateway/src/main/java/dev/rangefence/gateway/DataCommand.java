@@ -6,6 +6,7 @@ import dev.rangefence.client.Listing;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.GatewayKeys;
 import java.util.List;
 import java.util.function.Function;
 
@@ -37,6 +38,10 @@ sealed interface DataCommand {
       OnCommit onCommit,
       Function<Version, Resp> onConflict)
       implements DataCommand {
+    public Write {
+      changes.forEach(change -> requireWritable(change.key()));
+    }
+
     @Override
     public List<Key> keys() {
       return changes.stream().map(Change::key).toList();
@@ -58,6 +63,13 @@ sealed interface DataCommand {
     @Override
     public List<Key> keys() {
       return List.of();
+    }
+  }
+
+  /** Cache servers cannot refuse these keys to a gateway, since one of 0.3.2 writes them itself. */
+  static void requireWritable(Key key) {
+    if (GatewayKeys.include(key)) {
+      throw new BadCommand(Failures.refused("the cluster keeps this key's tag for itself").text());
     }
   }
 

@@ -46,7 +46,7 @@ class CommandsTest {
 
   @Test
   void aResentGrantCannotUndoARevocation() {
-    String version = rig.ask("RF.CAS acl 0 none").split("\\|", -1)[1];
+    String version = rig.ask("RF.CAS acl " + rig.versionOf("acl") + " none").split("\\|", -1)[1];
     assertThat(rig.ask("RF.GET acl")).isEqualTo("*2|$4|none|$19|" + version + "|");
     String grant = "RF.CAS acl " + version + " editor";
 
@@ -200,7 +200,7 @@ class CommandsTest {
 
   @Test
   void aLongVersionIsNotCutDownToAnother() {
-    assertThat(rig.ask("RF.CAS k " + "0".repeat(40) + "7 v")).startsWith("-CONFLICT 0");
+    assertThat(rig.ask("RF.CAS k " + "0".repeat(40) + "7 v")).startsWith("-CONFLICT -");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.rangefence.gateway;
 
-import static java.net.InetAddress.getLoopbackAddress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.rangefence.core.time.Clock;
@@ -9,10 +8,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,14 +16,7 @@ import java.util.concurrent.TimeUnit;
 final class Rig implements Clock {
   final ScriptedClient client;
 
-  /** Has the cluster's keys that are marks, so that {@link #client} has only the users'. */
-  final ScriptedClient marks;
-
-  final EmbeddedChannel channel;
-
-  /** Has the gateway's timers, since those of {@link #channel} end with it. */
-  private final EmbeddedChannel gateway = new EmbeddedChannel();
-
+  final EmbeddedChannel channel = new EmbeddedChannel();
   final MemoryPool memory;
   final LoopContext shard;
   private long nowNanos;
@@ -42,65 +30,42 @@ final class Rig implements Clock {
   }
 
   Rig(Accounts accounts, MemoryPool memory) {
+    this(accounts, memory, new ScriptedClient(), new Turns(), PlainWriters.parse("*"));
+  }
+
+  /** Another connection to the same gateway. */
+  Rig(Rig first) {
     this(
-        accounts,
-        memory,
-        new ScriptedClient(),
-        new ScriptedClient(),
-        Caller.RECONNECT_TIME,
-        getLoopbackAddress());
-  }
-
-  /** A connection to another gateway of the same cluster, which started {@code age} ago. */
-  Rig(Rig peer, Duration age) {
-    this(peer, age, getLoopbackAddress());
-  }
-
-  Rig(Rig peer, Duration age, InetAddress from) {
-    this(null, new MemoryPool(1 << 20), peer.client, peer.marks, age, from);
+        first.shard.accounts(),
+        first.memory,
+        first.client,
+        first.shard.turns(),
+        first.shard.plainWriters());
   }
 
   private Rig(
       Accounts accounts,
       MemoryPool memory,
       ScriptedClient client,
-      ScriptedClient marks,
-      Duration age,
-      InetAddress from) {
-    this.channel =
-        new EmbeddedChannel() {
-          @Override
-          protected SocketAddress remoteAddress0() {
-            return new InetSocketAddress(from, 1);
-          }
-        };
+      Turns turns,
+      PlainWriters writers) {
     this.memory = memory;
     this.client = client;
-    this.marks = marks;
-    nowNanos = age.toNanos();
-    shard = attach(accounts, new Turns(), new Resends(this));
+    shard = attach(accounts, turns, writers);
   }
 
-  /** Another connection to the same gateway. */
-  Rig(Rig first) {
-    channel = new EmbeddedChannel();
-    memory = first.memory;
-    client = first.client;
-    marks = first.marks;
-    nowNanos = first.nowNanos;
-    LoopContext other = first.shard;
-    shard = attach(other.accounts(), other.turns(), other.resends());
+  /** A connection to another gateway of the same cluster, which has this setting. */
+  Rig atAnotherGateway(String plainWrites) {
+    return new Rig(
+        shard.accounts(),
+        new MemoryPool(1 << 20),
+        client,
+        new Turns(),
+        PlainWriters.parse(plainWrites));
   }
 
-  /** Says which library it is, as stock clients do on each connection. */
-  Rig as(String library) {
-    ask("CLIENT SETINFO lib-name " + library);
-    return this;
-  }
-
-  private LoopContext attach(Accounts accounts, Turns turns, Resends resends) {
+  private LoopContext attach(Accounts accounts, Turns turns, PlainWriters writers) {
     channel.freezeTime(); // Or its timers would also go by the machine's clock.
-    gateway.freezeTime();
     GatewayMeters meters =
         new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
     LoopContext context =
@@ -113,9 +78,7 @@ final class Rig implements Clock {
             new LargeReads(this),
             meters,
             turns,
-            new Marks(marks, this, gateway.eventLoop()),
-            0,
-            resends);
+            writers);
     RedisSession.attach(channel, context, 7);
     return context;
   }
@@ -133,18 +96,18 @@ final class Rig implements Clock {
     return send(wireOf(commands));
   }
 
-  /** As {@link #ask}, in two packets, of which the second starts with {@code cut}. */
-  String askInTwo(String cut, String... commands) {
-    String wire = wireOf(commands);
-    return send(wire.substring(0, wire.indexOf(cut))) + send(wire.substring(wire.indexOf(cut)));
-  }
-
   static String wireOf(String... commands) {
     StringBuilder wire = new StringBuilder();
     for (String command : commands) {
       wire.append(encode(command.split(" ", -1)));
     }
     return wire.toString();
+  }
+
+  /** The version that {@code RF.GET key EXACT} gives. */
+  String versionOf(String key) {
+    String[] lines = ask("RF.GET " + key + " EXACT").split("\\|", -1);
+    return lines[lines.length - 2];
   }
 
   String send(String wire) {
@@ -175,16 +138,8 @@ final class Rig implements Clock {
   /** Lets time pass in which no operation ends. */
   void pass(Duration time) {
     nowNanos += time.toNanos();
-    gateway.advanceTimeBy(time.toNanos(), TimeUnit.NANOSECONDS);
-    gateway.runPendingTasks();
     channel.advanceTimeBy(time.toNanos(), TimeUnit.NANOSECONDS);
     channel.runPendingTasks();
-  }
-
-  /** As when the client, or a proxy, closes its side. Returns the replies so far. */
-  String endInput() {
-    channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
-    return replies();
   }
 
   void drain() {

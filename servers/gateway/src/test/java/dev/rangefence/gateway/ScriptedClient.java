@@ -11,7 +11,6 @@ import dev.rangefence.client.Location;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.ValueReader;
@@ -45,8 +44,6 @@ final class ScriptedClient implements RangefenceClient {
   final Map<Key, Versioned> table = new HashMap<>();
   final Map<Key, WriteOutcome> failing = new HashMap<>();
   final List<Held> held = new ArrayList<>();
-  WriteOutcome failingAll;
-  ReadException failingListings;
   boolean holding;
   int largeValuesFetched;
   int valuesInSnapshots;
@@ -80,11 +77,7 @@ final class ScriptedClient implements RangefenceClient {
   public CompletableFuture<WriteOutcome> write(
       Key key, Bytes value, Condition condition, Duration timeout) {
     return run(
-        timeout,
-        () -> {
-          boolean fails = failingAll != null || failing.containsKey(key);
-          return fails ? failing.getOrDefault(key, failingAll) : apply(key, value, condition);
-        });
+        timeout, () -> failing.containsKey(key) ? failing.get(key) : apply(key, value, condition));
   }
 
   private Versioned find(Key key) {
@@ -152,7 +145,7 @@ final class ScriptedClient implements RangefenceClient {
         found = found.plus(key, find(key).version());
       }
       if (!found.equals(check.expected())) {
-        return new BatchOutcome.Conflict(check.prefix().asKey(), Version.ABSENT);
+        return new BatchOutcome.Conflict(check.prefix().asKey(), Absence.upTo(new Version(lastVersion)));
       }
     }
     Version version = new Version(++lastVersion);
@@ -170,9 +163,6 @@ final class ScriptedClient implements RangefenceClient {
 
   @Override
   public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
-    if (failingListings != null) {
-      return CompletableFuture.failedFuture(failingListings);
-    }
     return run(
         timeout,
         () ->

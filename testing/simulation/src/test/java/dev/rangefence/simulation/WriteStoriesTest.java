@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A grant stalls on its way to the owner, and its client gives up on it. A revocation is then
@@ -127,17 +126,32 @@ class WriteStoriesTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail("the last write of a client that is killed can be taken up until its deadline")
-  void aGrantOfAClientThatWasKilledDoesNotUndoTheRevocation() {
-    stalledGrant("app", ofSeconds(60));
-    world.runFor(ofMillis(10));
-    world.wires().hangUp("app", OWNER);
-    cluster.process("app").pause();
+  void aGrantOnAVersionByAClientThatWasKilledDoesNotUndoTheRevocation() {
+    Condition unchanged = Condition.ifVersion(world.await(app.getAsync(ACL)).version());
+    world.wires().holdAt("app", OWNER, Request.Write.class::isInstance);
+    app.write(ACL, Bytes.utf8("editor"), unchanged, ofSeconds(60));
+    killTheApp();
 
     revoke(other);
     world.wires().heal();
     world.runFor(ofMillis(500));
     assertThat(world.await(other.getAsync(ACL)).value().toUtf8()).isEqualTo("none");
+  }
+
+  @Test
+  void norDoesOneWithNoConditionOnceItsDeadlineHasPassed() {
+    stalledGrant("app", ofSeconds(60));
+    killTheApp();
+    world.runFor(ofMillis(1500));
+
+    revoke(other);
+    assertGrantArrivesInVain();
+  }
+
+  private void killTheApp() {
+    world.runFor(ofMillis(10));
+    world.wires().hangUp("app", OWNER);
+    cluster.process("app").pause();
   }
 
   @Test

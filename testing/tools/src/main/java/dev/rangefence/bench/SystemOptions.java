@@ -196,6 +196,7 @@ final class SystemOptions {
             .withCount(Role.GATEWAY, reachedBy == Interface.GATEWAY ? 1 : 0)
             .withSetting(Role.GATEWAY, "copies", copies.name().toLowerCase(Locale.ROOT))
             .withSetting(Role.GATEWAY, "copy-memory", gatewayCopyBytes)
+            .withPlainWrites("*")
             .withSetting(Role.CACHE, "memory", memoryBytes(data, serverCores))
             .withSetting(Role.CACHE, "threads", 1)
             .withSetting(Role.CONTROLLER, "ranges", ranges);

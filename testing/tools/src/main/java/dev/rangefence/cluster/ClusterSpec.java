@@ -1,6 +1,7 @@
 package dev.rangefence.cluster;
 
 import dev.rangefence.core.link.Role;
+import dev.rangefence.gateway.PlainWriters;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -75,6 +76,15 @@ public record ClusterSpec(
     Map<String, String> settings = new HashMap<>(old.settings());
     settings.put(name, value.toString());
     return with(role, new RoleSpec(old.count(), settings, old.jvmOptions(), old.commandPrefix()));
+  }
+
+  /** Who may send the gateways SET, DEL, MULTI and WATCH: none, users' names, or *. */
+  public ClusterSpec withPlainWrites(String users) {
+    return withSetting(Role.GATEWAY, PlainWriters.SETTING, users);
+  }
+
+  public String plainWrites() {
+    return of(Role.GATEWAY).settings().getOrDefault(PlainWriters.SETTING, PlainWriters.NONE);
   }
 
   /** Adds options, which win over the role's usual ones. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.gateway.PlainWriters;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class NodeSettings {
     }
     if (role == Role.GATEWAY) {
       settings.put("cache-servers", list(layout.addresses(Role.CACHE)));
+      settings.put(PlainWriters.SETTING, spec.plainWrites());
     } else {
       settings.put("advertise", node.address().toString());
       settings.put("controllers", list(layout.addresses(Role.CONTROLLER)));

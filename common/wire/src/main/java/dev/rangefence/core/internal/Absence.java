@@ -28,6 +28,11 @@ public final class Absence {
     return hasBound(found) ? found : Version.decode(upTo(bound));
   }
 
+  /** The same version if it is exact, and otherwise an absence that no stamp can meet. */
+  public static Version of(Version found) {
+    return found.isExact() ? found : upTo(Version.ABSENT);
+  }
+
   public static boolean hasBound(Version version) {
     return version.encode() < 0;
   }
