@@ -73,7 +73,7 @@ stall_writes() {
   must sharder off
   give '{stall}' cache-1
   cli_put 0 '{stall}cli' cli1 any
-  cli_put 1 '{stall}cli' cli2 =- --if-version 0
+  cli_put 1 '{stall}cli' cli2 =- --if-absent
   must fault hold gateway-1 cache-1
   must fault hold client cache-1
   event held "$(now)" "before the owner"

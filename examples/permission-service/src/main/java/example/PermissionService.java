@@ -31,7 +31,7 @@ public final class PermissionService {
   private static final String NAME_PREFIX = "permissions-";
   private static final Pattern PATH = Pattern.compile("/(\\w{1,64})/(\\w{1,64})");
 
-  private static final Pattern ETAG = Pattern.compile("\"([0-9a-f]{16})\"");
+  private static final Pattern ETAG = Pattern.compile("\"(?!0{16})([0-9a-f]{16})\"");
 
   /** The document that stands for all of a user's, for administrators. */
   private static final String EVERYTHING = "all";
@@ -125,10 +125,13 @@ public final class PermissionService {
    */
   private void grant(HttpExchange exchange, Key key) throws IOException {
     String seen = exchange.getRequestHeaders().getFirst("If-Match");
-    Matcher tag = ETAG.matcher(seen == null ? etag(Version.ABSENT) : seen);
-    if (tag.matches()) {
+    Matcher tag = ETAG.matcher(String.valueOf(seen));
+    Bytes allow = Bytes.copyOf(new byte[] {ALLOW});
+    if (seen == null) {
+      write(exchange, key, allow, Condition.ifAbsent());
+    } else if (tag.matches()) {
       Version version = Version.decode(Long.parseUnsignedLong(tag.group(1), 16));
-      write(exchange, key, Bytes.copyOf(new byte[] {ALLOW}), Condition.ifVersion(version));
+      write(exchange, key, allow, Condition.ifVersion(version));
     } else {
       reply(exchange, 400, "If-Match must be the ETag of a GET");
     }

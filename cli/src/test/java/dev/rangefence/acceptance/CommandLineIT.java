@@ -35,7 +35,10 @@ class CommandLineIT {
   @Test
   void keysAreWrittenReadAndDeleted() {
     cli.run("get", "colour").fails(1, "not found");
-    String version = cli.ok("put", "colour", "red", "--if-version", 0).out().strip();
+    String absence = cli.run("get", "colour", "--json").exits(1).json().get("version").asText();
+    cli.run("put", "colour", "red", "--if-version", 0).fails(2, "--if-absent");
+    String version = cli.ok("put", "colour", "red", "--if-version", absence).out().strip();
+    cli.run("put", "colour", "green", "--if-absent").fails(1, "version " + version);
     assertThat(cli.ok("get", "colour").out()).isEqualTo("red");
     assertThat(cli.ok("get", "colour", "--json").json().get("version").asText()).isEqualTo(version);
 
@@ -44,6 +47,8 @@ class CommandLineIT {
     assertThat(cli.ok("get", "colour").out()).isEqualTo("@blue");
     cli.ok("delete", "colour");
     cli.run("get", "colour").exits(1);
+    cli.run("put", "colour", "late", "--if-version", absence).fails(1, "no value, and version -");
+    cli.ok("put", "colour", "new", "--if-absent");
   }
 
   @Test
@@ -55,7 +60,8 @@ class CommandLineIT {
             .strip();
     Path listed = Files.write(folder.resolve("listed"), cli.ok("list", "{b}/", "--json").bytes());
 
-    cli.run("batch", "--delete", "{b}/1", "--if-version", "{b}/2", 0).fails(1, "conflict", "{b}/2");
+    cli.run("batch", "--delete", "{b}/1", "--if-absent", "{b}/2").fails(1, "conflict", "{b}/2");
+    cli.run("batch", "--if-version", "{b}/3", 0).fails(2, "--if-absent");
     cli.run("batch", "--delete", "{b}/1", "--delete", "{c}/1").fails(3, "same {tag}");
     cli.run("batch", "--delete", "{b}/1", "--put", "{b}/1", "v").fails(2, "twice");
     cli.run("batch", "--if-unchanged", "{b}/1", listed).fails(2, "--json");

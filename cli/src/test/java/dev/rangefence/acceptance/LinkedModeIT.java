@@ -268,6 +268,8 @@ final class LinkedModeIT {
           .isTrue();
 
       assertThat(call(http, "GET", other).body()).isEqualTo("denied\n");
+      String none = call(http, "GET", other).headers().firstValue("ETag").orElseThrow();
+      assertThat(none).as("the version of one absence is negative").matches("\"[89a-f].*");
       assertThat(call(http, "PUT", other).statusCode()).isEqualTo(200);
       assertThat(call(http, "GET", other).body()).isEqualTo("allowed\n");
       assertThat(call(http, "DELETE", other).statusCode()).isEqualTo(200);

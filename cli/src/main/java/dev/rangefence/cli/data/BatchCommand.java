@@ -37,8 +37,11 @@ public final class BatchCommand extends TargetedCommand {
       arity = "2",
       paramLabel = "KEY V",
       hideParamSyntax = true,
-      description = "Only if the key has this version. 0 means that it has no value.")
+      description = "Only if the key has this version, as 'get --json' printed it.")
   private List<String> versions = new ArrayList<>();
+
+  @Option(names = "--if-absent", paramLabel = "KEY", description = "Only if it has no value.")
+  private List<String> absent = new ArrayList<>();
 
   @Option(names = "--if-present", paramLabel = "KEY", description = "Only if it has a value.")
   private List<String> present = new ArrayList<>();
@@ -85,7 +88,7 @@ public final class BatchCommand extends TargetedCommand {
       throw new CommandFailure(Exit.REFUSED, "refused: " + mixed.getMessage());
     }
     if (written.isEmpty()
-        && List.of(versions, present, empty, unchanged).stream().allMatch(List::isEmpty)) {
+        && List.of(versions, absent, present, empty, unchanged).stream().allMatch(List::isEmpty)) {
       throw new IllegalArgumentException("nothing to do: give a write or a check");
     }
     System.out.println(target.client(timeout.duration).commit(batch));
@@ -93,9 +96,10 @@ public final class BatchCommand extends TargetedCommand {
 
   private void addChecks() throws IOException {
     for (int i = 0; i < versions.size(); i += 2) {
-      Condition condition = Condition.ifVersion(Line.versionOf(versions.get(i + 1)));
+      Condition condition = VersionArgument.parse(versions.get(i + 1));
       batch.check(KeyArgument.parse(versions.get(i)), condition);
     }
+    absent.forEach(key -> batch.check(KeyArgument.parse(key), Condition.ifAbsent()));
     present.forEach(key -> batch.check(KeyArgument.parse(key), Condition.ifPresent()));
     empty.forEach(prefix -> batch.checkEmpty(new Prefix(KeyArgument.parse(prefix))));
     for (int i = 0; i < unchanged.size(); i += 2) {

@@ -21,7 +21,7 @@ public final class GetCommand extends TargetedCommand {
 
   @Mixin private KeyArgument argument;
 
-  @Option(names = "--json", description = "Print key, value and version as JSON.")
+  @Option(names = "--json", description = "Print key, value and version as JSON. A missing key has a version too.")
   private boolean json;
 
   @Mixin private TimeoutOption timeout;
@@ -31,6 +31,9 @@ public final class GetCommand extends TargetedCommand {
     Key key = argument.key();
     Versioned answer = target.client(timeout.duration).get(key);
     if (!answer.found()) {
+      if (json) {
+        Output.json(Line.ofMissing(key, answer.version()));
+      }
       throw new CommandFailure(NOT_FOUND, "not found");
     } else if (json) {
       Output.json(Line.of(key, answer.value(), answer.version()));

@@ -74,6 +74,12 @@ record Line(
     return new Line(whole.key, whole.keyBase64, null, null, whole.version, absence, null, null);
   }
 
+  /** A key that has no value, with the version on which a write can depend. */
+  static Line ofMissing(Key key, Version version) {
+    Line line = of(key, version);
+    return new Line(line.key, line.keyBase64, null, null, line.absence, null, null, null);
+  }
+
   /** This line as number {@code number} of an export, counted from 1. */
   Line exported(long number, boolean last) {
     String mark = number == 1 ? (last ? WHOLE : BEGIN) : (last ? END : null);

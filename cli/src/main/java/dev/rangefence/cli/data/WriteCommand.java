@@ -6,7 +6,6 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.WriteException;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -19,8 +18,13 @@ abstract class WriteCommand extends TargetedCommand {
   @Option(
       names = "--if-version",
       paramLabel = "V",
-      description = "Only if the key has this version. 0 means that it has no value.")
-  private @Nullable Long version;
+      description = "Only if the key has this version, as 'get --json' printed it.")
+  private @Nullable String version;
+
+  @Option(
+      names = "--if-absent",
+      description = "Only if the key has no value. This holds again after a delete.")
+  private boolean ifAbsent;
 
   @Mixin private TimeoutOption timeout;
 
@@ -30,10 +34,18 @@ abstract class WriteCommand extends TargetedCommand {
   @Override
   protected final void run() throws IOException, WriteException {
     Key key = argument.key();
+    Condition condition = condition();
     Bytes value = value();
-    Condition condition =
-        version == null ? Condition.always() : Condition.ifVersion(Version.decode(version));
     System.out.println(
         target.client(timeout.duration).write(key, value, condition).join().orThrow());
+  }
+
+  private Condition condition() {
+    if (version == null) {
+      return ifAbsent ? Condition.ifAbsent() : Condition.always();
+    } else if (ifAbsent) {
+      throw new IllegalArgumentException("give --if-version or --if-absent, not both");
+    }
+    return VersionArgument.parse(version);
   }
 }

@@ -143,8 +143,11 @@ public final class Batch {
   }
 
   private static dev.rangefence.protocol.Condition onWire(Condition condition) {
-    return condition instanceof Condition.IfVersion exactly
-        ? new dev.rangefence.protocol.Condition.IfVersion(exactly.version())
+    if (condition instanceof Condition.IfVersion exactly) {
+      return new dev.rangefence.protocol.Condition.IfVersion(exactly.version());
+    }
+    return condition instanceof Condition.IfAbsent
+        ? dev.rangefence.protocol.Condition.IF_ABSENT
         : dev.rangefence.protocol.Condition.IF_PRESENT;
   }
 }

@@ -13,7 +13,11 @@ public sealed interface Condition {
   /**
    * The key has not been written since it was read with this version. If it had no value then, the
    * condition also fails once the cluster can no longer tell, as after a move of its range: read
-   * again. The constant {@link Version#ABSENT} comes from no read, and is {@link #ifAbsent}.
+   * again.
+   *
+   * @throws IllegalArgumentException for the version 0, which stands for no one state of the key.
+   *     Pass on a version whole, or as {@link Version#encode}: the {@code value()} and {@code
+   *     toString()} of a key with no value are 0.
    */
   static Condition ifVersion(Version version) {
     return new IfVersion(version);
@@ -23,7 +27,7 @@ public sealed interface Condition {
    * The key has no value. This holds again after a delete, so make a grant with {@link #ifVersion}.
    */
   static Condition ifAbsent() {
-    return new IfVersion(Version.ABSENT);
+    return new IfAbsent();
   }
 
   /** The key has some value. */
@@ -36,11 +40,19 @@ public sealed interface Condition {
 
   /** See {@link #ifVersion}. */
   record IfVersion(Version version) implements Condition {
-    /** Refuses null here, since it would otherwise fail on the loop, among others' writes. */
+    /** Throws here, since a wrong version would otherwise fail on the loop, among others' writes. */
     public IfVersion {
       Objects.requireNonNull(version, "the version is null");
+      if (!version.isExact()) {
+        throw new IllegalArgumentException(
+            "the version 0 would hold again after a delete: use the version that a read gave, sent"
+                + " on as Version.encode(), or Condition.ifAbsent()");
+      }
     }
   }
+
+  /** See {@link #ifAbsent}. */
+  record IfAbsent() implements Condition {}
 
   /** See {@link #ifPresent}. */
   record IfPresent() implements Condition {}

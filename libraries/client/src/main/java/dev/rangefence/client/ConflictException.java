@@ -12,15 +12,19 @@ public final class ConflictException extends WriteException {
   private final long current;
 
   ConflictException(Version current) {
-    super(current.isAbsent() ? "the key has no value" : "the key has version " + current);
+    super("the key has " + describe(current));
     this.key = null;
     this.current = current.encode();
   }
 
   ConflictException(Key key, Version current) {
-    super("the check of " + key + " did not hold");
+    super("the check of " + key + " did not hold: the key of that name has " + describe(current));
     this.key = key.bytes().toByteArray();
     this.current = current.encode();
+  }
+
+  private static String describe(Version current) {
+    return (current.isAbsent() ? "no value, and version " : "version ") + current.encode();
   }
 
   /** For a batch, the key or prefix of a check that did not hold. Empty for any other write. */

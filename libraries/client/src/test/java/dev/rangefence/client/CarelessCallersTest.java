@@ -86,6 +86,8 @@ class CarelessCallersTest {
   @Test
   void aConditionWithNoVersionNeverReachesTheLoop() {
     assertThatThrownBy(() -> Condition.ifVersion(null)).hasMessage("the version is null");
+    Version rebuilt = new Version(Version.decode(-117_440_513).value());
+    assertThatThrownBy(() -> Condition.ifVersion(rebuilt)).hasMessageContaining("ifAbsent()");
   }
 
   @Test

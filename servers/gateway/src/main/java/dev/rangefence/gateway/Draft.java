@@ -173,7 +173,7 @@ final class Draft {
         }
         return fixed(conflict);
       }
-      if (write.condition() instanceof IfVersion(Version wanted) && wanted.encode() < 0) {
+      if (write.condition() instanceof IfVersion(Version wanted) && wanted.isAbsent()) {
         if (written.containsKey(change.key())) {
           throw new BadCommand("ERR a version is checked after its key is written");
         }
@@ -210,6 +210,7 @@ final class Draft {
     return switch (condition) {
       case Condition.Always _ -> true;
       case Condition.IfPresent _ -> !Version.ABSENT.equals(current);
+      case Condition.IfAbsent _ -> Version.ABSENT.equals(current);
       case IfVersion(Version wanted) -> wanted.equals(current);
     };
   }

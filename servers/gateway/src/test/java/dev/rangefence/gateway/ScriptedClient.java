@@ -93,6 +93,7 @@ final class ScriptedClient implements RangefenceClient {
     boolean holds =
         switch (condition) {
           case Condition.Always _ -> true;
+          case Condition.IfAbsent _ -> !find(key).found();
           case Condition.IfPresent _ -> find(key).found();
           case Condition.IfVersion(Version version) ->
               find(key).version().equals(version) && !hasEnded(key, version);

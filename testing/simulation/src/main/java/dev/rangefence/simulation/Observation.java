@@ -31,6 +31,7 @@ final class Observation {
     this.start = start;
   }
 
+  /** Throws too if an answer's version could not serve as a condition. */
   Observation read(List<Key> keys, List<Versioned> answers) {
     for (int i = 0; i < keys.size(); i++) {
       met(keys.get(i), Condition.ifVersion(answers.get(i).version()));
@@ -45,6 +46,7 @@ final class Observation {
           Version version = timeline.versionAt(instant, key);
           return switch (condition) {
             case Condition.Always _ -> true;
+            case Condition.IfAbsent _ -> version.equals(Version.ABSENT);
             case Condition.IfPresent _ -> !version.equals(Version.ABSENT);
             case Condition.IfVersion(Version expected) -> version.equals(expected);
           };

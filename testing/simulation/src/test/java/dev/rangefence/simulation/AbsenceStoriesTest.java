@@ -105,7 +105,7 @@ class AbsenceStoriesTest extends WriteStory {
     revoke();
 
     assertThat(grant(seen)).isInstanceOf(Conflict.class);
-    assertThat(grant(Version.ABSENT)).isInstanceOf(Committed.class);
+    assertThat(world.await(other.write(NEW, Bytes.EMPTY, Condition.ifAbsent()))).isInstanceOf(Committed.class);
   }
 
   @Test

@@ -222,6 +222,7 @@ public final class Recorder {
     long required =
         switch (condition) {
           case Condition.Always _ -> Operation.ALWAYS;
+          case Condition.IfAbsent _ -> Version.ABSENT.value();
           case Condition.IfPresent _ -> Operation.IF_PRESENT;
           case Condition.IfVersion(Version version) -> version.value();
         };
