@@ -26,12 +26,20 @@ abstract class WriteStory {
   static final String OWNER = "cache-1";
   static final Key ACL = Key.of("acl:alice");
 
-  final SimWorld world = new SimWorld(1);
+  final SimWorld world;
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
   SimCluster cluster;
   RangefenceClient app;
   RangefenceClient other;
   private AdminClient admin;
+
+  WriteStory() {
+    this(1);
+  }
+
+  WriteStory(long seed) {
+    world = new SimWorld(seed);
+  }
 
   @BeforeEach
   void start() {
