@@ -164,7 +164,9 @@ record Library(RangefenceClient client) implements Door {
   }
 
   private static Condition stillAs(Seen basis) {
-    return basis.equals(ABSENT) ? Condition.ifAbsent() : Condition.ifVersion(new Version(Long.parseLong(basis.version())));
+    return basis.equals(ABSENT)
+        ? Condition.ifAbsent()
+        : Condition.ifVersion(new Version(Long.parseLong(basis.version())));
   }
 
   static Seen seen(Versioned answer) {

@@ -21,7 +21,9 @@ public final class GetCommand extends TargetedCommand {
 
   @Mixin private KeyArgument argument;
 
-  @Option(names = "--json", description = "Print key, value and version as JSON. A missing key has a version too.")
+  @Option(
+      names = "--json",
+      description = "Print key, value and version as JSON. A missing key has a version too.")
   private boolean json;
 
   @Mixin private TimeoutOption timeout;

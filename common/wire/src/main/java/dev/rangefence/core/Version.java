@@ -20,7 +20,9 @@ public record Version(long value, long absence) implements Comparable<Version> {
 
   public static final int MAX_SEQUENCE = (1 << SEQUENCE_BITS) - 1;
 
-  /** Equals the version of any key that has no value. It comes from no read, and is no condition. */
+  /**
+   * Equals the version of any key that has no value. It comes from no read, and is no condition.
+   */
   public static final Version ABSENT = new Version(0);
 
   /** Takes both parts, as a library that reads records does. */

@@ -40,7 +40,9 @@ public sealed interface Condition {
 
   /** See {@link #ifVersion}. */
   record IfVersion(Version version) implements Condition {
-    /** Throws here, since a wrong version would otherwise fail on the loop, among others' writes. */
+    /**
+     * Throws here, since a wrong version would otherwise fail on the loop, among others' writes.
+     */
     public IfVersion {
       Objects.requireNonNull(version, "the version is null");
       if (!version.isExact()) {

@@ -9,8 +9,8 @@ import java.util.NoSuchElementException;
  * same bytes to every reader without copying them.
  *
  * @param value the key's value; asking for it throws unless the key was {@link #found}
- * @param version equals {@link Version#ABSENT} if the key has no value, and then tells that
- *     absence from others as a {@linkplain Condition#ifVersion condition}
+ * @param version equals {@link Version#ABSENT} if the key has no value, and then tells that absence
+ *     from others as a {@linkplain Condition#ifVersion condition}
  */
 public record Versioned(Bytes value, Version version) {
   /** Equals the answer for any key that has no value. Its version is no condition. */

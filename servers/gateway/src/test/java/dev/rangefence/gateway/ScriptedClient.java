@@ -146,7 +146,8 @@ final class ScriptedClient implements RangefenceClient {
         found = found.plus(key, find(key).version());
       }
       if (!found.equals(check.expected())) {
-        return new BatchOutcome.Conflict(check.prefix().asKey(), Absence.upTo(new Version(lastVersion)));
+        return new BatchOutcome.Conflict(
+            check.prefix().asKey(), Absence.upTo(new Version(lastVersion)));
       }
     }
     Version version = new Version(++lastVersion);

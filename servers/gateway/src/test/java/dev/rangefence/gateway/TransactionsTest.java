@@ -228,5 +228,4 @@ class TransactionsTest {
     }
     return reply;
   }
-
 }

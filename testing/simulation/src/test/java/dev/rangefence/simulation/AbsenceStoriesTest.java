@@ -105,7 +105,8 @@ class AbsenceStoriesTest extends WriteStory {
     revoke();
 
     assertThat(grant(seen)).isInstanceOf(Conflict.class);
-    assertThat(world.await(other.write(NEW, Bytes.EMPTY, Condition.ifAbsent()))).isInstanceOf(Committed.class);
+    assertThat(world.await(other.write(NEW, Bytes.EMPTY, Condition.ifAbsent())))
+        .isInstanceOf(Committed.class);
   }
 
   @Test

@@ -129,7 +129,8 @@ public final class LateWrites extends WriteStory {
                 ? "CAS " + key + " " + version + " granted"
                 : "CAD " + key + " " + version));
     String keys = String.join(" ", versions.keySet());
-    String sets = "MSET " + versions.keySet().stream().map(key -> key + " granted").collect(joining(" "));
+    String sets =
+        "MSET " + versions.keySet().stream().map(key -> key + " granted").collect(joining(" "));
     return switch (random.nextInt(12)) {
       case 0 -> sets;
       case 1 -> "DEL " + keys;
