@@ -43,7 +43,7 @@ final class Upgrade implements Scenario {
   @Override
   public ClusterSpec cluster(ClusterSpec usual, Settings settings) {
     // The setting is the one step that comes first: old programs go on with their plain writes.
-    return usual.withCount(Role.GATEWAY, 1).withSetting(Role.GATEWAY, "plain-writes", "*");
+    return usual.withCount(Role.GATEWAY, 1).withPlainWrites("*");
   }
 
   /** One of this release joins when the cache servers' turn has come. */
