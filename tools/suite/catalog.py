@@ -1,5 +1,6 @@
 """What there is to run, and under which conditions."""
 
+import re
 import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,10 +12,13 @@ ROOT = Path.cwd()
 OUT = ROOT / "target/test-all"
 EFFECTIVE_POMS = ROOT / "target/effective-poms.xml"
 
-# The tests of these modules race real timeouts, as every IT does, and so own this many cores.
-REAL_TIME_MODULES = {"common/raft": 4, "common/postgres": 2}
-CORES_OF_AN_IT = 4
-SIMULATION = "testing/simulation"
+# The tests that race real timeouts, and how many cores each owns. The first match counts.
+REAL_TIME = {
+    r"\.(Alerts|Bench|Crash|Maintenance)IT$": 8,  # A cluster under load, as in a scenario.
+    r"IT$": 4,
+    r"^raft/": 4,
+    r"^postgres/": 2,
+}
 SCENARIOS = "dev.rangefence.acceptance.ScenariosIT"
 
 # The job "models" does its work, and need not wait for the build.
@@ -83,16 +87,16 @@ def find_tests() -> Tests:
     """Needs the build."""
     tests = Tests(real_time=[AUDIT])
     for module in modules.read(EFFECTIVE_POMS):
-        path = str(module.folder.relative_to(ROOT))
         for test_class in module.test_classes():
             java = module.java(test_class)
             name = f"{module.folder.name}/{test_class.removeprefix('dev.rangefence.')}"
+            cores = next((n for pattern, n in REAL_TIME.items() if re.search(pattern, name)), 0)
             if test_class == SCENARIOS:
                 tests.real_time += scenarios(module)
-            elif test_class.endswith("IT") or path in REAL_TIME_MODULES:
-                cores = REAL_TIME_MODULES.get(path, CORES_OF_AN_IT)
+            elif cores:
                 tests.real_time.append(junit(name, module, java, test_class, cores))
-            elif path == SIMULATION:
+            elif name.startswith("simulation/"):
+                # With more threads, a search for a planted bug only runs more seeds in vain.
                 java = [*BEHIND_ALL, *java, f"-XX:ActiveProcessorCount={min(8, len(CORES))}"]
                 tests.simulations.append(junit(name, module, java, test_class))
             elif test_class != MODEL_TEST:
