@@ -93,6 +93,8 @@ def find_tests() -> Tests:
             cores = next((n for pattern, n in REAL_TIME.items() if re.search(pattern, name)), 0)
             if test_class == SCENARIOS:
                 tests.real_time += scenarios(module)
+                last_release = [*BEHIND_TESTS, *java, SCENARIOS, "build"]
+                tests.units.append(Job("scenario/upgrade-build", last_release))
             elif cores:
                 tests.real_time.append(junit(name, module, java, test_class, cores))
             elif name.startswith("simulation/"):
@@ -106,7 +108,7 @@ def find_tests() -> Tests:
 
 def scenarios(module: modules.Module) -> list[Job]:
     java = module.java(SCENARIOS)
-    listing = subprocess.check_output([*java, SCENARIOS], text=True)
+    listing = subprocess.check_output([*java, SCENARIOS, "list"], text=True)
     return [
         junit(f"scenario/{title}", module, [*java, f"-Dscenario={title}"], SCENARIOS, int(cores))
         for title, cores in map(str.split, listing.splitlines())

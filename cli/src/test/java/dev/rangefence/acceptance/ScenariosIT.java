@@ -59,9 +59,13 @@ class ScenariosIT {
 
   @TempDir private Path database;
 
-  /** Tells {@code bin/test-all} what there is, and how many cores each needs. */
-  static void main() {
-    Play.all().forEach(play -> IO.println(play.title() + " " + play.cores()));
+  /** For {@code bin/test-all}: lists the scenarios with their cores, or builds what they need. */
+  static void main(String[] arguments) {
+    switch (arguments[0]) {
+      case "list" -> Play.all().forEach(play -> IO.println(play.title() + " " + play.cores()));
+      case "build" -> lastRelease();
+      default -> throw new IllegalArgumentException("neither list nor build: " + arguments[0]);
+    }
   }
 
   @TestFactory
