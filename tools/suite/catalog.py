@@ -15,9 +15,7 @@ EFFECTIVE_POMS = ROOT / "target/effective-poms.xml"
 # The tests that race real timeouts, and how many cores each owns. The first match counts.
 REAL_TIME = {
     r"\.(Alerts|Bench|Crash|Maintenance)IT$": 8,  # A cluster under load, as in a scenario.
-    r"IT$": 4,
-    r"^raft/": 4,
-    r"^postgres/": 2,
+    r"IT$|^raft/|^postgres/": 4,
 }
 SCENARIOS = "dev.rangefence.acceptance.ScenariosIT"
 
