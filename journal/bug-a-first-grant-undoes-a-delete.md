@@ -1,5 +1,7 @@
 # A late first grant undoes a revocation by delete
 
+**Partly outdated in 0.4.0,** where [the version 0 is no condition](writes-carry-their-conditions.md#smaller-decisions).
+
 Found by a model that ran the examples. A grant read a key, found no value, and wrote with `ifVersion` of what it had read. If it came late or twice, with a revocation by `delete` in between, it succeeded:
 every absence had the version 0. [The first fix](bug-the-examples-grants-undo-revocations.md) only changed the recipes, as we thought that reads would need tombstones' versions, kept for ever.
 

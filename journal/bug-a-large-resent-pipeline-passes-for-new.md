@@ -1,5 +1,7 @@
 # A resent pipeline that arrives in pieces can undo a revocation
 
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](writes-carry-their-conditions.md).
+
 Found by a model that tested the gateway's fixes.
 
 ioredis sent a small `SET` and then one of 1.5 KB or more. The replies were lost, an administrator revoked the grant, and the client sent both again, to the same gateway. The grant came back in 4 of 4 runs.

@@ -1,5 +1,7 @@
 # A transaction whose null was lost committed without its `WATCH`
 
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](writes-carry-their-conditions.md).
+
 Found by a model that tested the clients. ioredis sends `MULTI`, a grant and `EXEC` in one piece. The answer is null and is lost, and ioredis sends all three again.
 After a restart, at another gateway, or on a young connection, they committed and undid the revocation: the mark went as soon as `EXEC` had run.
 

@@ -1,5 +1,7 @@
 # A resend whose own connection is closed runs unguarded
 
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](writes-carry-their-conditions.md).
+
 Found by a model that tested the gateway's fixes. A link flaps: the replies to a grant are lost, the grant is revoked, and the connection that carries the resend is closed before that has run. The revocation was undone at the same gateway. With Lettuce, the first `SET` of a cut `MULTI` was applied alone.
 
 A reset drops the commands that have not started. After an orderly close they still run, since scripts close their sending side and then read. Those writes were noted as unanswered, for their own resends, but never looked up as resends themselves. The hold on a first write widened this, since a close ends it.

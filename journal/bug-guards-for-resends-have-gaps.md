@@ -1,5 +1,7 @@
 # The guards for resends have gaps, and one reaches too far
 
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](writes-carry-their-conditions.md).
+
 Found by a model that tested the gateway with ioredis behind a relay.
 
 | How it showed | Cause | Fix | Test |

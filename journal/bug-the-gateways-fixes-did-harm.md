@@ -1,5 +1,7 @@
 # The gateway's fixes did harm of their own
 
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](writes-carry-their-conditions.md).
+
 Found by a model that read the marks and the resends on the day they landed. Each is shown by a held test, and has a script that passes on real processes.
 
 | How it showed | Cause | Fix | Test |

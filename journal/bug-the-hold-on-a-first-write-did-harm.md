@@ -1,5 +1,7 @@
 # The hold on a first write fails jobs that meet no fault
 
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](writes-carry-their-conditions.md).
+
 Found by a model that tested [that fix](bug-a-large-resent-pipeline-passes-for-new.md) before its release. Each begins with a run that ends with no `QUIT`.
 
 | How it showed | Cause | Fix | Test in `RepeatedResendsTest` |

@@ -1,5 +1,7 @@
 # Two connections that resend the same write share one guard
 
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](writes-carry-their-conditions.md).
+
 Found by a model that tested the gateway's fixes. A proxy lost the replies of two connections, whose pipelines both began with `SET dirty 1` and went on with a grant. Both were sent again, and one grant undid its revocation.
 
 The gateway kept one note for each write, and the first resend used it up. The second began with an unknown write, so all of it passed for new.
