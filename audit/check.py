@@ -247,10 +247,31 @@ def unnoticed(ops, events):
             [op for op in during if op.outcome not in ("ok", "conflict") and not only_reconnected(op)])
 
 
+def unrecorded(ops: list[Op], during: list[Op], spell: Event) -> list[object]:
+    """The faults of one spell on PostgreSQL. Its detail is when the last controller was dead."""
+    def tag(op: Op) -> str:
+        return op.key[:op.key.find("}") + 1] or op.key
+
+    struck = int(spell.detail)
+    inside = [op for op in during if within(op, spell)]
+    waiting = {tag(op) for op in writes(ops) if op.start < struck + SECOND and op.end > spell.start
+               and (op.outcome in DOUBTFUL or (op.outcome == "ok" and op.end > spell.end))}
+    failed = grouped((op for op in inside if op.kind == "read" and op.outcome != "ok"),
+                     lambda op: (op.door, op.start)).values()
+    tried = [op for op in writes(ops) if struck < op.start < spell.end]
+    return [*(op for op in tried if op.outcome == "ok" and op.end < spell.end),
+            *(read for read in failed if not any(tag(op) in waiting or op.key.startswith("{shelf") for op in read)),
+            *([] if tried else ["not exercised"])]
+
+
 def without_controllers(ops, events):
-    """Promise 4: while all controllers are down for longer than a lease, no read and no write fails"""
+    """Promise 4: while all controllers are down for longer than a lease, no read and no write fails.
+       On PostgreSQL no write succeeds, and reads fail only for a listing or a key whose write was under way"""
     spells = named(events, "headless")
     during = [op for op in ops if op.door not in ("closing", "closed") and any(within(op, e) for e in spells)]
+    if any(spell.detail for spell in spells):
+        return (f"{len(during)} operations",
+                [fault for spell in spells for fault in unrecorded(ops, during, spell)])
     late = sum(any(e.start + 7 * SECOND < op.start < e.end for e in spells) for op in writes(during))
     return (f"{len(during)} operations, of which {late} writes after 7 s",
             [op for op in during if op.outcome not in ("ok", "conflict")] + ([] if late else ["not exercised"]))
@@ -263,8 +284,10 @@ def rejoined(_, events):
 
 
 def fell_back(_, events):
-    """Moves: an old owner did take ranges back when the controllers died"""
+    """Moves: an old owner did take ranges back when the controllers died, but none on PostgreSQL"""
     taken = [event.detail for event in named(events, "fallback")]
+    if named(events, "unrecorded"):
+        return f"{' and '.join(taken)} ranges", [count for count in taken if int(count)]
     return f"{' and '.join(taken)} ranges", [] if any(map(int, taken)) else ["not exercised"]
 
 

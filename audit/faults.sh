@@ -191,14 +191,15 @@ give_leased_keys() {
 
 # lose_controllers OWNER WORDS FAULT. The function FAULT strikes the owner just before they return.
 lose_controllers() {
-  local began
+  local began struck=""
   say "all controllers are down, and $1 is $2 as they return"
   must sharder off
   give_leased_keys "$1"
   began=$(now)
   at_once kill controller-{1,2,3}
+  [[ $store != postgres ]] || struck=$(now)
   sleep 10
-  event headless "$began"
+  event headless "$began" "$struck"
   must fault start controller-1
   "$3" "$1"
   note="with an owner $2" outage fault start controller-2
@@ -266,10 +267,15 @@ abandon_moves() {
   done
   kill_controllers_under_churn
   began=$(now)
-  event fault "$began" "controllers killed during moves"
-  await_service
-  event repair "$(now)"
-  sweep
+  if [[ $store == postgres ]]; then
+    sleep 4
+    event unrecorded "$began"
+  else
+    event fault "$began" "controllers killed during moves"
+    await_service
+    event repair "$(now)"
+    sweep
+  fi
   sleep 4
   for node in cache-{1,2,3}; do
     taken=$(($(fallbacks_of "$node") - before[$node]))
@@ -282,6 +288,7 @@ abandon_moves() {
   must fault start controller-1
   "$2" "$owner"
   note="with an old owner $1" outage fault start controller-2
+  [[ $store != postgres ]] || sweep
   must fault heal
   must fault resume "$owner"
   must cluster up

@@ -47,6 +47,12 @@ class PlantedViolations(unittest.TestCase):
         self.assertFalse(judge(good, events)[1])
         self.assertTrue(judge(bad, events)[1])
 
+    def test_an_outage_of_the_controllers_on_postgres(self) -> None:
+        spell = [Event("headless", 0, 20 * SECOND, str(SECOND))]
+        good = [put("a", 0.5, 10, "unknown"), get("-", 3, 4, outcome="refused"), put("b", 3, 13, "refused", key="other")]
+        for bad in put("c", 3, 4, key="other"), get("-", 5, 6, outcome="refused", key="other"):
+            self.catches(check.without_controllers, good, [*good, bad], spell)
+
     def last_answer(self, before, good, bad, events=()):
         self.catches(check.linearizable, before + [good], before + [bad], events)
 

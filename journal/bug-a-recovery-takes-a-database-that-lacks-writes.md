@@ -111,7 +111,7 @@ A leader that is halted as older than storage now looks for the host with its ma
 **Controllers that have all restarted stay halted** until the former database is stopped. To them it looks just as if they were a restored copy, whose mark only a former database still has: one host has the mark and no foreign token, and the other the reverse. To turn would then lose writes.
 
 **Data of earlier releases** has no such rows. If its life is later than the mark's, it is refused. That is wrong, and needs `accept-loss`, if an old leader died just as it began a life and the upgrade came next, or if controllers are restored from before a fail-over that an old release made.
-Within one life it passes, since a plain crash of an old release can leave the same state, and nothing tells the two apart. `PromotionsTest.evenIfItIsInItsSuccessorsLife` is expected to fail.
+Within one life it passes, since a plain crash of an old release can leave the same state, and nothing tells the two apart. `PromotionsTest.evenIfItIsInItsSuccessorsLife` was expected to fail. **Outdated:** [it is refused now](doubt-about-a-database-stops-the-work.md).
 
 **Tests.** `PromotionsTest.workingControllersPassOverSuchAPrimary` and the three after it, `HistoryTest.aFormerDatabaseIsRefusedThoughEachOfItsCountsIsHigher` and the two after it, `PlantedBugsTest`, and `model/lives.pml`.
 
@@ -134,6 +134,8 @@ A working leader has its mark to tell the two apart, but a recovery may have non
 Found by a model that tested the stores. A delayed standby had confirmed a write, the primary was lost, and a lagging standby was promoted. `recover --without-missing` exited with 0 without that write, though the delayed standby answered.
 
 **Cause.** The survey reads a standby's rows, and so sees only what it has replayed.
+
+**Outdated:** [fixed since](doubt-about-a-database-stops-the-work.md).
 
 **Left, for lack of time.** No fix was tried. A standby that has received more than it has replayed could count as ahead. But a healthy one is often in that state under load, and one whose log ends in half a record may stay in it, so that needs a test of its own.
 `PromotionsTest.norOneWhoseStandbyHasYetToReplayMore` is expected to fail.

@@ -1,5 +1,7 @@
 # An acknowledged write vanished when its cache server died with the primary
 
+**Outdated in part.** A write no longer goes on without the controllers, and H6 has another purpose: see [no-write-without-a-record](no-write-without-a-record.md).
+
 Found by a model that tested PostgreSQL as the store. The manual had excused it.
 
 **How it showed.** A revocation was acknowledged, the machine with the primary and the owner died, and a standby that lagged was promoted. The grant was back, and `accept-loss` said that nothing was lacking.

@@ -3,7 +3,8 @@
  * controller: rules H1 to H5 of docs/protocol.md. Each server writes one key, in a slot of its own,
  * so a key's value is its slot's count. Either server may read either key from the database.
  *
- * Servers may be slow but do not die: promotion.pml has one that does.
+ * Servers may be slow but do not die: promotion.pml has one that does. They answer without waiting
+ * for the controllers' record, as those of release 0.3.2 may. rollback.pml has that wait (H8).
  * A machine that is rolled back with its memory is not modelled.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.

@@ -4,6 +4,8 @@
  * Host 0 is in use first. Its dump is restored on host 1, and the controllers go on from there with
  * tokens that may be below host 0's. No token is drawn twice, which stands for the random skip.
  * A leader may die before it has recorded an admission. Life and admission are one number here.
+ * With OLD_DATABASE, host 0 keeps no record of its admissions until the restore, as up to release
+ * 0.3.1. A crash can then have it refused.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -22,6 +24,9 @@ bool dumped, restored;
 #define hasAdmission(h) (admission[h] >= markAdmission)
 #elif defined(BUG_ONLY_LATEST_ADMISSION_WILL_DO)
 #define hasAdmission(h) (admission[h] == markAdmission)
+#elif defined(BUG_NO_RECORD_WILL_DO)
+#define hasAdmission(h) (admission[h] == markAdmission || (had[h] & bitOf(markAdmission)) != 0 || \
+                         (admission[h] > markAdmission && had[h] == 0))
 #else
 #define hasAdmission(h) (admission[h] == markAdmission || (had[h] & bitOf(markAdmission)) != 0)
 #endif
@@ -35,7 +40,11 @@ inline admit(h) {
   :: lastToken == TOKENS -> goto done
   od;
   drawn = drawn | bitOf(lastToken);
+#ifdef OLD_DATABASE
+  had[h] = (restored -> (had[h] | bitOf(admission[h])) : 0);
+#else
   had[h] = had[h] | bitOf(admission[h]);
+#endif
   admission[h] = lastToken;
   if :: markAdmission = lastToken; markCount = count[h]; inUse = h :: skip fi
 }
@@ -55,7 +64,9 @@ active proctype Cluster() {
        od }
   :: atomic { fit(0) -> admit(0) }
   :: atomic { restored && fit(1) -> admit(1) }
+#ifndef OLD_DATABASE
   :: assert(fit(inUse))       /* A crash alone never has the database refused. */
+#endif
   od;
 done:
   skip

@@ -6,6 +6,8 @@
  * address names both hosts. An operator may accept the doubt without stopping anything.
  * With ONE_NAME the address names one host, so nobody can be asked. Only then may the standby be
  * UNSEEN by the primary, and for that one the operator does not accept.
+ * The server acknowledges only what the controller has recorded (H8). An OLD_SERVER, of release
+ * 0.3.2, does not wait for that.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -27,9 +29,16 @@ bool fenced;                            /* the server's ranges were taken over o
 /* ---- Server ---- */
 bool inTerm = true, valid = true;       /* valid outlasts the term, and storage renews it (L10) */
 bool closed;
-byte acknowledged;
+byte confirmed, acknowledged;
 
-#ifdef BUG_SILENT_LEASE_TRUSTED
+#if defined(OLD_SERVER) || defined(BUG_UNRECORDED_ACKNOWLEDGED)
+#define recorded confirmed
+#else
+#define recorded (mark < confirmed -> mark : confirmed)
+#endif
+
+/* NO_H6 shows what H6 is for: it holds only if every host is named, and no server is old. */
+#if defined(BUG_SILENT_LEASE_TRUSTED) || defined(NO_H6)
 #define vouched true
 #elif defined(ONE_NAME)
 #define vouched (answered || fenced)
@@ -76,10 +85,12 @@ proctype Server() {
 end:
   do
   :: d_step { valid && !closed && !fenced && onPrimary < WRITES -> onPrimary++ }
-  :: d_step { !closed && (kind != AWAITED || onStandby == onPrimary) && acknowledged < onPrimary ->
-       acknowledged = onPrimary; assert(!newLife || accepted || acknowledged <= onStandby) }
-  :: d_step { !leaseEnded -> mark = acknowledged }
-  :: d_step { promoted && !leaseEnded -> closed = true; mark = acknowledged; answered = true }
+  :: d_step { !closed && (kind != AWAITED || onStandby == onPrimary) -> confirmed = onPrimary }
+  :: d_step { acknowledged < recorded ->
+       acknowledged = recorded; assert(!newLife || accepted || acknowledged <= onStandby) }
+  :: d_step { !leaseEnded && confirmed > mark -> mark = confirmed }
+  :: d_step { promoted && !leaseEnded ->
+       closed = true; mark = (confirmed > mark -> confirmed : mark); answered = true }
   :: inTerm = false
   :: d_step { !inTerm -> valid = false }
   :: d_step { !closed && !fenced && mayRenew -> valid = true }

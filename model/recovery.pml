@@ -4,28 +4,46 @@
  * Host 0 is the first primary, and host 1 its standby, which may lag. A primary may stop and boot
  * again as it was. A fail-over may be given up after its life has begun. One server makes two
  * writes, and may restart. The operator gives up only a host that was not in use last.
+ * The standby shows only what it has replayed. Once it has received every write, the primary may be
+ * rolled back, and the standby then follows it no further.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
 bool primary[2], up[2];
 byte life[2], count[2], writes[2];
+byte received;
+bool rolledBack, stampReceived, stampShown;
 byte inUse, acknowledged, markLife, markCount;
 
 #define usable(h) (up[h] && primary[h])
 #define covers(h) (life[h] >= markLife && count[h] >= markCount)
-#define hasAllOf(h, other) (life[h] == life[other] && count[h] >= count[other])
+#define follows (up[0] && !primary[1] && !rolledBack)
+#ifdef BUG_ONLY_REPLAYED_COUNTS
+#define isCleared(h) true
+#else
+#define isCleared(h) (primary[h] || stampShown)
+#endif
+#define hasAllOf(h, other) (life[h] == life[other] && count[h] >= count[other] && isCleared(other))
+
+inline replay() { count[1] = received; writes[1] = received; stampShown = stampReceived }
 
 active proctype Cluster() {
   byte chosen;
   bool givesUpAny;
   d_step { primary[0] = true; up[0] = true; up[1] = true }
   do
-  :: d_step { usable(inUse) && acknowledged < 2 ->
+  :: d_step { usable(inUse) && acknowledged < 2 && !rolledBack ->
        count[inUse]++; writes[inUse]++; acknowledged++;
        markLife = life[inUse]; markCount = count[inUse] }
-  :: d_step { up[0] && !primary[1] -> count[1] = count[0]; writes[1] = writes[0] }
-  :: d_step { !up[0] -> primary[1] = true }
+  :: d_step { follows -> received = count[0] }
+  :: d_step { !primary[1] -> replay() }
+  :: d_step { !up[0] && !primary[1] -> replay(); primary[1] = true }
+  :: d_step { !primary[1] && !rolledBack && received == acknowledged && count[0] > 0 ->
+       rolledBack = true; count[0]--; writes[0]-- }
+#ifdef BUG_EARLIER_STAMP_WILL_DO
+  :: d_step { follows -> received = count[0]; stampReceived = true }
+#endif
   :: d_step { inUse == 0 && usable(1) && writes[1] == acknowledged -> life[1] = 1 }
   :: d_step { life[1] == 1 && usable(1) && writes[1] == acknowledged -> inUse = 1 }
   :: up[0] = !up[0]
@@ -37,6 +55,10 @@ active proctype Cluster() {
   /* An operator who errs is covered only by what a live server knows. */
   if :: markCount > 0 -> givesUpAny = true :: skip fi;
   if :: usable(0) -> chosen = 0 :: usable(1) -> chosen = 1 fi;
+  if
+  :: follows -> received = count[0]; stampReceived = true; replay()  /* the fresh commit */
+  :: skip
+  fi;
 #ifdef BUG_FENCE_BEFORE_CHECK
   count[chosen]++;
 #endif
@@ -54,7 +76,7 @@ end:
 #ifdef BUG_SILENT_HOST_IGNORED
   :: !up[1 - chosen]
 #else
-  :: !up[1 - chosen] && (chosen == inUse || givesUpAny)
+  :: !up[1 - chosen] && ((chosen == inUse && !rolledBack) || givesUpAny)
 #endif
   fi;
 #ifndef BUG_SERVERS_NOT_HEARD

@@ -3,8 +3,7 @@
  * wrote last may be dead or stalled: rule H8 of docs/protocol.md. history.pml has the rest.
  *
  * One server makes one write, which a reader may see first. Others write too, in the same slot.
- * What the server says after it has waited in vain, on a database that then still has the write, is
- * outside the rule: it is `excused`.
+ * The controllers may stay silent for ever, and the server then says nothing.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -19,7 +18,7 @@ bool restarted;
 
 /* ---- Server ---- */
 byte writtenOn, own, ruled = 1, recorded;
-bool shown, excused;
+bool shown;
 
 #ifdef BUG_RECORD_NOT_COMMITTED
 #define kept heard
@@ -48,7 +47,7 @@ end:
   :: d_step { heard > committed -> committed = heard }
   :: d_step { !restarted -> restarted = true; heard = committed }
   :: d_step { instance != admitted && count >= heard -> admitted = instance } /* the lease has ended */
-  :: assert(admitted == 1 || hasWrite || !shown || excused)
+  :: assert(admitted == 1 || hasWrite || !shown)
   od
 }
 
@@ -64,10 +63,8 @@ end:
 #else
   :: d_step { own > 0 && isRecorded -> shown = true }
 #endif
-#ifdef BUG_NO_SECOND_LOOK
-  :: d_step { own > 0 && !shown -> shown = true; excused = hasWrite }
-#else
-  :: d_step { own > 0 && !shown && instance == writtenOn -> shown = true; excused = hasWrite }
+#ifdef BUG_DATABASES_WORD_WILL_DO
+  :: d_step { own > 0 && instance == writtenOn -> shown = true }  /* It has waited in vain. */
 #endif
   od
 }

@@ -28,7 +28,9 @@ class RecoverIT {
 
       cluster.nodes(Role.CONTROLLER).forEach(LocalNode::wipe);
       assertThatThrownBy(cluster::up).hasMessageContaining("rangefence recover");
-      cli.run("recover").fails(REFUSED, "nothing was changed");
+      Cli.Result asked = cli.run("recover");
+      asked.fails(REFUSED, "nothing was changed");
+      assertThat(asked.out()).contains("later writes cannot be checked");
       assertThat(cli.ok("recover", "--yes").out())
           .contains("empty, but storage holds data", "rebuilt");
 

@@ -24,8 +24,9 @@ public final class AcceptLossCommand extends TargetedCommand {
     }
     String lacking =
         loss.commits() == 0
-            ? "The database may lack commits that were acknowledged by cache servers which are"
-                + " dead or cut off. 'rangefence status' names them."
+            ? "The database is a copy that has every recorded commit, but cache servers that are"
+                + " dead or cut off may still be using the former one. 'rangefence status' names"
+                + " them. Only those of release 0.3.2 can have acknowledged further writes."
             : "The database lacks acknowledged commits: at least "
                 + loss.commits()
                 + ", each of which may hold many writes.";

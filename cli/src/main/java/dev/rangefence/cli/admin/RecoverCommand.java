@@ -46,6 +46,8 @@ public final class RecoverCommand extends TargetedCommand {
         - ask again before it gives up keys that storage has lost;
           - fence every former owner, and wait 13 s until every earlier lease has ended;
           - grant all ranges anew, so that cache servers start cold. Drains and manual splits are forgotten.
+        The controllers have lost their record of the latest writes. If storage has gone back in time too,
+        as after a restore, its later writes cannot be checked: only a running node that saw them would notice.
         Make sure that no other controllers of this cluster are running.\
         """
             .formatted(empty ? "empty, but storage holds data" : "older than storage"));

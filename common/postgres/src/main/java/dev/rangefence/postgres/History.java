@@ -25,7 +25,7 @@ final class History {
           + " rangefence.counts(), awaited_origin from rangefence.meta";
 
   private static final String ADMISSION_UP_TO =
-      "select coalesce(max(commits), ?), rangefence.require(?, '{}') from rangefence.slots"
+      "select coalesce(max(commits), 0), rangefence.require(?, '{}') from rangefence.slots"
           + " where slot = -1 and commits <= ?";
 
   /** A schema, table, column or function is missing. */
@@ -92,14 +92,21 @@ final class History {
       return seen;
     }
     try (PreparedStatement query = SessionSettings.query(connection, ADMISSION_UP_TO)) {
-      // Releases up to 0.3.1 kept no record. Within one life, a plain crash can leave them ahead.
-      query.setLong(1, found.mark().life() > wanted.life() ? 0 : wanted.lastAdmission());
-      query.setLong(2, found.id());
-      query.setLong(3, wanted.lastAdmission());
+      query.setLong(1, found.id());
+      query.setLong(2, wanted.lastAdmission());
       ResultSet row = SessionSettings.rows(query);
       row.next();
       CommitMark shared = found.mark().withLastAdmission(row.getLong(1));
       return new Instance(found.id(), found.lineage(), shared);
+    }
+  }
+
+  /** Commits a number that only a standby of this very instance can come to show (H9). */
+  static boolean stamp(Connection connection, long instance, long number) throws SQLException {
+    try (PreparedStatement call = connection.prepareStatement("call rangefence.stamp(?,?)")) {
+      call.setLong(1, instance);
+      call.setLong(2, number);
+      return call.execute();
     }
   }
 

@@ -24,7 +24,8 @@ final class HostSurvey {
       "select cluster_id, life, array_replace(rangefence.counts(), null, 0::bigint),"
           + " had_standby, case when pg_is_in_recovery() then ''"
           + " else left(pg_walfile_name(pg_current_wal_lsn()), 8) end,"
-          + " rangefence.awaited_standbys() > (select count(*) from pg_stat_replication)"
+          + " rangefence.awaited_standbys() > (select count(*) from pg_stat_replication),"
+          + " array(select commits from rangefence.slots where slot = -2)"
           + " from rangefence.meta";
 
   /** Of two with the same commits, the former primary may wait for the other as its standby. */
@@ -37,6 +38,7 @@ final class HostSurvey {
    * A host that has told nothing has a {@code failure}.
    *
    * @param timeline in eight hexadecimal digits, or empty if it is no primary
+   * @param stamps what it shows of {@link History#stamp}
    */
   private record Answer(
       int host,
@@ -44,9 +46,14 @@ final class HostSurvey {
       boolean hadStandby,
       String timeline,
       boolean stalled,
+      List<Long> stamps,
       @Nullable String failure) {
     static Answer none(int host, String why) {
-      return new Answer(host, CommitMark.NONE, false, "", false, why);
+      return new Answer(host, CommitMark.NONE, false, "", false, List.of(), why);
+    }
+
+    boolean isStandby() {
+      return failure == null && timeline.isEmpty();
     }
 
     /** Only under one admission are equal counts the same commits, as only one instance writes. */
@@ -79,15 +86,21 @@ final class HostSurvey {
     return latest().map(Answer::host);
   }
 
+  boolean hasStandby() {
+    return answers.stream().anyMatch(Answer::isStandby);
+  }
+
   /**
    * @param seen a look from after the survey, so that commits made meanwhile do not seem missing
+   * @param stamp a standby that does not show it may have commits which it has yet to replay
    */
-  Choice compareWith(Sighting seen) {
+  Choice compareWith(Sighting seen, long stamp) {
     if (!(seen instanceof Sighting.Instance found)) {
       return Choice.undisputed(seen);
     } else if (latest().filter(it -> it.mayHaveMoreThan(found.mark())).isPresent()) {
       // One failed login leads to another host.
-      return compareWith(new Sighting.Unreachable("the latest primary has stopped answering"));
+      return Choice.undisputed(
+          new Sighting.Unreachable("the latest primary has stopped answering"));
     }
     Map<String, String> unheard = new TreeMap<>();
     for (Answer each : answers) {
@@ -99,7 +112,9 @@ final class HostSurvey {
     }
     List<String> ahead =
         answers.stream()
-            .filter(each -> each.mayHaveMoreThan(found.mark()))
+            .filter(each ->
+                each.mayHaveMoreThan(found.mark())
+                    || (each.isStandby() && !each.stamps().contains(stamp)))
             .map(each -> hosts.nameOf(each.host()))
             .toList();
     String name = candidate().map(hosts::nameOf).orElse("the primary");
@@ -118,7 +133,14 @@ final class HostSurvey {
         return Answer.none(host, "its tables are not this cluster's");
       }
       CommitMark mark = new CommitMark(row.getLong(2), SqlSession.numbers(row.getArray(3)));
-      return new Answer(host, mark, row.getBoolean(4), row.getString(5), row.getBoolean(6), null);
+      return new Answer(
+          host,
+          mark,
+          row.getBoolean(4),
+          row.getString(5),
+          row.getBoolean(6),
+          SqlSession.numbers(row.getArray(7)),
+          null);
     } catch (SQLException e) {
       return Answer.none(host, NotApplied.describe(e));
     }

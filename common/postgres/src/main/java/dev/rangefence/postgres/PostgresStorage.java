@@ -43,6 +43,7 @@ public final class PostgresStorage implements ExternalStorage {
   private final Hosts pooled;
   private final Hosts inspected;
   private final OtherPrimaries others;
+  private final long stampSeed = new SecureRandom().nextLong();
   private volatile Tie tie;
 
   /** The instance whose settings were last checked, and whose routines were brought up to date. */
@@ -218,7 +219,19 @@ public final class PostgresStorage implements ExternalStorage {
     ClusterId id = tie.id();
     return others
         .turnToLatest(id)
-        .thenCompose(survey -> inspect(id).thenApply(survey::compareWith));
+        .thenCompose(survey -> inspect(id).thenCompose(seen -> judge(survey, seen)));
+  }
+
+  /** The stamp stays the same from look to look, or a delayed standby would never catch up. */
+  private CompletableFuture<Choice> judge(HostSurvey survey, Sighting seen) {
+    if (!(seen instanceof Sighting.Instance found) || !survey.hasStandby()) {
+      return completedFuture(survey.compareWith(seen, 0));
+    }
+    long stamp = stampSeed ^ found.id();
+    return inspector
+        .submit(connection -> History.stamp(connection, found.id(), stamp))
+        .handle(
+            (_, failure) -> survey.compareWith(failure == null ? seen : unseen(failure), stamp));
   }
 
   /**

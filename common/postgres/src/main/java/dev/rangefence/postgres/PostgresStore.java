@@ -49,6 +49,8 @@ final class PostgresStore implements RestorableStore {
   private static final Duration SWEEP_DELAY = Duration.ofSeconds(3);
 
   private static final String SILENT = "PostgreSQL did not answer";
+  private static final WriteResult NO_RECORDER =
+      new WriteResult.Refused(Reason.UNAVAILABLE, Gate.UNRECORDED);
 
   private final PostgresStorage storage;
   private final Loop loop;
@@ -95,13 +97,18 @@ final class PostgresStore implements RestorableStore {
   @Override
   public CompletableFuture<WriteResult> write(Write write) {
     Lanes lanes = storage.lanes();
-    return resultOf(lanes, call(lanes.writes, write));
+    return lanes.gate.lacksRecorder()
+        ? soon(NO_RECORDER)
+        : resultOf(lanes, call(lanes.writes, write));
   }
 
   /** It waits for at most half its time, which leaves the other half for its commit. */
   @Override
   public CompletableFuture<WriteResult> writeSoon(Write write, long withinNanos) {
     Lanes lanes = storage.lanes();
+    if (lanes.gate.lacksRecorder()) {
+      return soon(NO_RECORDER);
+    }
     Lane.Job<Write, Unconfirmed<WriteResult>> job = lanes.writes.offerAhead(write);
     CompletableFuture<Unconfirmed<WriteResult>> answer = consume(job, await(lanes.writes, job));
     if (job != null) {
@@ -118,6 +125,10 @@ final class PostgresStore implements RestorableStore {
     return resultOf(lanes, answer);
   }
 
+  private <A> CompletableFuture<A> soon(A answer) {
+    return CompletableFuture.supplyAsync(() -> answer, loop);
+  }
+
   private CompletableFuture<WriteResult> resultOf(
       Lanes lanes, CompletableFuture<Unconfirmed<WriteResult>> answer) {
     return answer
@@ -132,6 +143,9 @@ final class PostgresStore implements RestorableStore {
   @Override
   public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
     Lanes lanes = storage.lanes();
+    if (lanes.gate.lacksRecorder()) {
+      return soon(new InstallResult.Retry());
+    }
     return call(lanes.installs, new Install(interval, token, holder))
         .thenCompose(done -> afterRecord(lanes, done))
         .handle((result, failure) -> {
@@ -246,10 +260,7 @@ final class PostgresStore implements RestorableStore {
     return afterConfirmation(lanes, doubt, seen.answer());
   }
 
-  /**
-   * Without the controllers' word, the database is asked once more: this process may have stalled
-   * since the answer, for so long that a rollback was admitted without it (H8).
-   */
+  /** Fails unless the controllers record what the answer rests on (H8). */
   private <A> CompletableFuture<A> afterRecord(Lanes lanes, Unconfirmed<A> seen) {
     CommitMark restsOn = seen.restsOn() == null ? lanes.gate.mark() : seen.restsOn();
     CompletableFuture<Boolean> recorded = lanes.gate.whenRecorded(seen.instance(), restsOn);
@@ -257,11 +268,7 @@ final class PostgresStore implements RestorableStore {
       return completedFuture(seen.answer());
     }
     return recorded.thenComposeAsync(
-        kept ->
-            kept
-                ? completedFuture(seen.answer())
-                : afterConfirmation(lanes, new Lanes.Doubt(seen.instance(), true), seen.answer()),
-        loop);
+        kept -> kept ? completedFuture(seen.answer()) : failedFuture(Gate.unrecorded()), loop);
   }
 
   private <A> CompletableFuture<A> afterConfirmation(Lanes lanes, Lanes.Doubt doubt, A answer) {
@@ -332,6 +339,9 @@ final class PostgresStore implements RestorableStore {
   }
 
   private static StoreUnavailable unavailable(Throwable failure) {
+    if (failure instanceof StoreUnavailable known) {
+      return known;
+    }
     Throwable cause = failure instanceof SQLException error ? NotApplied.by(error) : failure;
     return switch (cause instanceof NotApplied refusal ? refusal.reason() : Reason.UNAVAILABLE) {
       case OVERLOADED -> StoreUnavailable.overloaded();

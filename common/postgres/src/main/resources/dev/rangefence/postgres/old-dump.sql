@@ -1,5 +1,6 @@
--- Refuses tables that a dump of release 0.3.0 or earlier has filled row by row. Such a dump has no
--- number of rows to compare with, and its load goes on after a row that fails.
+-- Refuses tables that a dump of release 0.3.0 or earlier has filled in several transactions. Such a
+-- dump has no number of rows to compare with, and its load goes on after a statement that fails. A
+-- part of it then looks just like a smaller whole. Other checks refuse a table with no rows at all.
 --
 -- A dump makes the table, then its rows, then its trigger. A node makes table and trigger at once,
 -- and pg_upgrade makes both after the rows. The table is dated by a system column's entry, since a
@@ -8,7 +9,6 @@ do $$
 declare
   table_age int;
   trigger_age int;
-  loads bigint;
 begin
   if to_regclass('rangefence.slots') is not null then
     if exists (select from rangefence.slots where slot >= 32) then
@@ -18,18 +18,12 @@ begin
   select age(t.xmin), age(g.xmin) into table_age, trigger_age
     from pg_trigger g join pg_attribute t on attrelid = tgrelid and attname = 'ctid'
     where tgrelid = 'rangefence.objects'::regclass and tgname = 'refuse_bypass';
-  if table_age <= trigger_age or exists (
+  if table_age <= trigger_age or not exists (select from rangefence.objects) or exists (
       select from rangefence.objects where age(xmin) not between trigger_age and table_age) then
     return;
   end if;
-  -- If all but one statement have failed, only the other tables show what kind of dump it was.
-  if to_regclass('rangefence.slots') is not null then
-    select count(distinct age(xmin)) into loads
-      from rangefence.slots where age(xmin) between trigger_age and table_age;
-  end if;
-  if loads > 1 or (select min(age(xmin)) < max(age(xmin)) from rangefence.objects) then
-    raise exception 'rangefence.objects was loaded row by row, from a dump that does not say how many'
-      ' rows it has. Drop schema rangefence, and load the dump with pg_restore --single-transaction,'
-      ' or psql --single-transaction --set ON_ERROR_STOP=1' using errcode = 'RF002';
-  end if;
+  raise exception 'rangefence.objects comes from a dump that does not say how many rows it has, and'
+    ' was not loaded in one transaction, so rows may be missing. Load the dump into a database without'
+    ' schema rangefence, with pg_restore --single-transaction or psql --single-transaction'
+    ' --set ON_ERROR_STOP=1' using errcode = 'RF002';
 end $$;

@@ -89,6 +89,20 @@ begin
     from rangefence.meta);
 end $$;
 
+-- A standby may hold commits that it has not replayed, and after a restart it does not say so. But
+-- one that shows this number follows this primary, and so has nothing that the primary lacks (H9).
+-- The commit is in no counted slot, where it would take the count of one that is missing.
+create or replace procedure rangefence.stamp(instance bigint, number bigint) language plpgsql as $$
+begin
+  commit; set transaction isolation level read committed, read write;
+  perform rangefence.unlock();
+  set local synchronous_commit = local;
+  perform rangefence.require(instance, '{}');
+  delete from rangefence.slots where slot = -2 and commits <> number;
+  insert into rangefence.slots values (-2, number) on conflict do nothing;
+  commit;
+end $$;
+
 -- Commits that change nothing, for sees_a_wait in another session.
 create or replace procedure rangefence.probe(instance bigint) language plpgsql as $$
 begin

@@ -186,7 +186,6 @@ class PromotionsTest {
   }
 
   @Test
-  @ExpectedToFail("releases up to 0.3.1 kept no record of their admissions")
   void evenIfItIsInItsSuccessorsLife() {
     admitAs(90);
     forgetAdmissions();
@@ -194,7 +193,7 @@ class PromotionsTest {
     assertThat(objectionTo(CommitMark.of(0, 0, 9))).isNotNull();
   }
 
-  /** A leader may die before it has recorded an admission, and an upgrade may follow. */
+  /** Releases up to 0.3.1 kept no record, so the counts before their last are unknown. */
   @Test
   void aDatabaseHasEachCountThatItsAdmissionsHaveHadAndNoOther() {
     admitAs(10);
@@ -208,7 +207,7 @@ class PromotionsTest {
 
     assertThat(LongStream.of(10, 20, 21, 22, 30, 39, 40, 41).boxed())
         .filteredOn(count -> objectionTo(CommitMark.of(0, 0, count)) == null)
-        .containsExactly(10L, 20L, 21L, 30L, 40L);
+        .containsExactly(20L, 21L, 30L, 40L);
   }
 
   private void forgetAdmissions() {
@@ -278,7 +277,10 @@ class PromotionsTest {
     primary.backUpTo(folder.resolve("backup"), false);
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
     awaitReplay();
-    assertThatNothingDisputes(choiceAt(standbyFirst()), node.instance().id());
+    try (Node empty = new Node(standbyFirst())) {
+      Servers.await(() -> choiceOf(empty).ahead().isEmpty());
+      assertThatNothingDisputes(choiceOf(empty), node.instance().id());
+    }
 
     primary.close();
     primary = Servers.start(folder.resolve("backup"));
@@ -286,13 +288,13 @@ class PromotionsTest {
     assertThat(choiceAt(both()).ahead()).containsExactly(nameOf(standby));
   }
 
-  @Test
-  @ExpectedToFail("a standby shows only what it has replayed")
-  void norOneWhoseStandbyHasYetToReplayMore() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneWhoseStandbyHasYetToReplayMore(boolean restarted) throws IOException {
     primary.backUpTo(folder.resolve("backup"), false);
     awaitReplay();
-    standby.sql("select pg_wal_replay_pause()");
-    Servers.await(() -> standby.sql("select pg_get_wal_replay_pause_state()").equals("paused"));
+    standby.sql("checkpoint"); // Or a restart would take it back to before the tables.
+    delayReplay("1h");
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
     String written = primary.sql("select pg_current_wal_flush_lsn()");
     Servers.await(
@@ -300,8 +302,43 @@ class PromotionsTest {
 
     primary.close();
     primary = Servers.start(folder.resolve("backup"));
+    if (restarted) {
+      standby.close(); // It then no longer says what it has received.
+      standby = Servers.start(folder.resolve("standby"), "recovery_min_apply_delay=1h");
+    }
+    assertThat(standby.sql("select count(*) from rangefence.objects where value = 'revoked'"))
+        .isEqualTo("0");
 
-    assertThat(choiceAt(both()).ahead()).containsExactly(nameOf(standby));
+    try (Node empty = new Node(both())) {
+      for (int look = 0; look < 3; look++) {
+        assertThat(choiceOf(empty).ahead()).containsExactly(nameOf(standby));
+      }
+    }
+  }
+
+  @Test
+  void aDelayedStandbyHoldsThemUpOnlyUntilItHasReplayedOneCommitThatIsNotCounted() {
+    awaitReplay();
+    delayReplay("1h");
+    CommitMark before = node.instance().mark();
+    try (Node empty = new Node(both())) {
+      assertThat(choiceOf(empty).ahead()).containsExactly(nameOf(standby));
+      assertThat(choiceOf(empty).ahead()).containsExactly(nameOf(standby));
+
+      delayReplay("0");
+      awaitReplay();
+      delayReplay("1h");
+      assertThatNothingDisputes(choiceOf(empty), node.instance().id());
+      assertThatNothingDisputes(choiceOf(empty), node.instance().id());
+    }
+    assertThat(node.instance().mark()).isEqualTo(before);
+    assertThat(choiceAt(both()).ahead()).as("the next recovery").containsExactly(nameOf(standby));
+  }
+
+  private void delayReplay(String delay) {
+    standby.sql("alter system set recovery_min_apply_delay = '" + delay + "'");
+    standby.sql("select pg_reload_conf()");
+    Servers.await(() -> standby.sql("show recovery_min_apply_delay").equals(delay));
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each way in which a database goes back in time shows in a look, and stops every call. */
 @Timeout(120)
@@ -168,8 +168,8 @@ class RestoresTest {
   @Test
   void oneThatHasNoCountIsFitOnlyIfItLoadsInOneTransaction() throws IOException {
     loadPartOfADumpWithNoCount("--inserts", "door");
-    assertThat(node.look().objection(CommitMark.NONE)).contains("row by row");
-    assertThatThrownBy(() -> new Node(server.url())).hasMessageContaining("row by row");
+    assertThat(node.look().objection(CommitMark.NONE)).contains("in one transaction");
+    assertThatThrownBy(() -> new Node(server.url())).hasMessageContaining("in one transaction");
 
     server.runClient("psql", "-q1", "-v", "ON_ERROR_STOP=1", "-f", "whole", "postgres");
     assertThat(node.look()).isInstanceOf(Instance.class);
@@ -190,11 +190,10 @@ class RestoresTest {
   void andIfOnlyOneOfItsStatementsLoads(String form) throws IOException {
     loadPartOfADumpWithNoCount(form, form.equals("--inserts") ? "door window" : "window");
 
-    assertThat(node.look().objection(CommitMark.NONE)).contains("row by row");
+    assertThat(node.look().objection(CommitMark.NONE)).contains("in one transaction");
   }
 
   @Test
-  @ExpectedToFail("one large INSERT leaves just what the COPY of a whole, smaller dump leaves")
   void howeverManyRowsThatOneHas() throws IOException {
     for (int i = 0; i < 40; i++) {
       assertThat(node.write("key" + i, 10 + i, "granted")).isEqualTo(APPLIED);
@@ -263,20 +262,23 @@ class RestoresTest {
     assertThat(install.join()).isInstanceOf(InstallResult.Covered.class);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWriteThatTheyNeverRecordCountsOnlyIfTheDatabaseIsStillTheSame(boolean rolledBack) {
-    server.backUpTo(folder.resolve("backup"), false);
-    CompletableFuture<Boolean> recorded = new CompletableFuture<>();
-    List<CommitMark> awaited = recordWhen(recorded);
-    var write = node.startWrite("door", 2, "revoked");
-    Servers.await(() -> !awaited.isEmpty() || write.isDone());
-    if (rolledBack) {
-      replaceWith("backup");
-    }
-    recorded.complete(false);
+  @Test
+  void whatTheyNeverRecordIsNeitherAcknowledgedNorShown() {
+    recordWhen(CompletableFuture.completedFuture(false));
 
-    assertThat(write.join()).isEqualTo(rolledBack ? new WriteResult.Doubtful() : APPLIED);
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(new WriteResult.Doubtful());
+    assertThatThrownBy(() -> node.read("door")).hasMessageContaining(Gate.UNRECORDED);
+    assertThat(node.install(TOKEN.next())).isEqualTo(new InstallResult.Retry());
+  }
+
+  @Test
+  void whileTheyAreSilentNothingIsCommitted() {
+    node.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+
+    assertThat(node.write("door", 2, "revoked"))
+        .isEqualTo(new WriteResult.Refused(WriteResult.Reason.UNAVAILABLE, Gate.UNRECORDED));
+    assertThat(node.install(TOKEN.next())).isEqualTo(new InstallResult.Retry());
+    assertThat(node.instance().mark()).isEqualTo(before.mark());
   }
 
   /** Returns the marks that wait. */

@@ -1,6 +1,5 @@
 package dev.rangefence.cache;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Cursor;
@@ -16,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Lets calls take effect at storage at once, but can keep their replies back, or lose them. */
 final class GatedStores implements Store.Opener {
@@ -47,9 +45,6 @@ final class GatedStores implements Store.Opener {
 
   /** The next writes get these results, and never reach storage. */
   final Queue<WriteResult> scriptedWrites = new ArrayDeque<>();
-
-  /** A write of this value is rejected each time, as by a constraint. */
-  @Nullable Bytes rejectedValue;
 
   int writeRepliesToLose;
   int valuesRead;
@@ -92,10 +87,6 @@ final class GatedStores implements Store.Opener {
       public CompletableFuture<WriteResult> write(Write write) {
         if (!scriptedWrites.isEmpty()) {
           return CompletableFuture.supplyAsync(scriptedWrites::remove, loop);
-        }
-        if (rejectedValue != null && rejectedValue.equals(write.changes().getFirst().value())) {
-          return CompletableFuture.supplyAsync(
-              () -> new WriteResult.Refused(WriteResult.Reason.REJECTED, "a check"), loop);
         }
         boolean lose = writeRepliesToLose > 0;
         writeRepliesToLose -= lose ? 1 : 0;

@@ -2,7 +2,6 @@ package dev.rangefence.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class WritesTest extends Story {
   @Test
@@ -163,21 +161,6 @@ final class WritesTest extends Story {
 
     assertThat(a.owner().wantsToken).isTrue();
     assertThat(write).isNotDone();
-  }
-
-  /** The scripted owner, like one that hears no controller, gets no token that it asks for. */
-  @Test
-  @ExpectedToFail("only a fresh token can end the doubt, and only the controllers issue one")
-  void withNoControllerItsKeyStillTakesOtherWrites() {
-    a.stores().scriptedWrites.add(new WriteResult.Doubtful());
-    a.stores().rejectedValue = Bytes.utf8("rude");
-    client.put("k", "rude");
-    world.runFor(Duration.ofSeconds(30));
-
-    CompletableFuture<CacheMessage> next = client.put("k", "polite");
-    world.runFor(Duration.ofSeconds(30));
-
-    assertThat(next).isCompletedWithValueMatching(Reply.Committed.class::isInstance);
   }
 
   @Test

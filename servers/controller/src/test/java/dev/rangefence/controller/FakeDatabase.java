@@ -70,7 +70,7 @@ final class FakeDatabase {
 
   /**
    * Commits at once. The reply takes {@code delay}, and yields whether it was acknowledged. It does
-   * not wait for the controllers, which is the worst case: that of a server that hears none.
+   * not wait for the controllers, which is the worst case: that of a 0.3.2 server that hears none.
    */
   CompletableFuture<Boolean> commitFrom(String name, Duration delay) {
     return clients.get(name).commit(delay);
@@ -79,13 +79,14 @@ final class FakeDatabase {
   /** Commits, and then waits as a store does (H8). Yields whether the controllers have the mark. */
   CompletableFuture<Boolean> recordedCommitFrom(String name) {
     Client client = clients.get(name);
-    long on = instance;
+    assertThat(client.passes()).isTrue();
+    commits++;
+    Instance at = now();
+    assertThat(client.gate.confirm(at.id(), at.mark())).isTrue();
     return client
-        .commit(Duration.ZERO)
-        .thenCompose(confirmed -> {
-          assertThat(confirmed).isTrue();
-          return client.gate.whenRecorded(on, client.gate.mark());
-        });
+        .gate
+        .whenRecorded(at.id(), at.mark())
+        .thenApply(recorded -> client.acknowledgeIf(recorded, at));
   }
 
   /** From now on an install is a commit like a write, as it is in PostgreSQL. */
@@ -202,15 +203,15 @@ final class FakeDatabase {
       Instance at = now();
       CompletableFuture<Boolean> reply = new CompletableFuture<>();
       loop.schedule(
-          delay,
-          () -> {
-            boolean confirmed = gate.confirm(at.id(), at.mark());
-            if (confirmed && at.mark().life() == life) {
-              acknowledged = Math.max(acknowledged, at.mark().counts().getLast());
-            }
-            reply.complete(confirmed);
-          });
+          delay, () -> reply.complete(acknowledgeIf(gate.confirm(at.id(), at.mark()), at)));
       return reply;
+    }
+
+    boolean acknowledgeIf(boolean allowed, Instance at) {
+      if (allowed && at.mark().life() == life) {
+        acknowledged = Math.max(acknowledged, at.mark().counts().getLast());
+      }
+      return allowed;
     }
 
     @Override

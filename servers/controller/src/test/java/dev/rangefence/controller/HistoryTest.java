@@ -9,6 +9,7 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.admin.AdminMessage.Loss;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.testkit.SimProcess;
 import java.nio.file.Path;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real controllers and agents on a database that restarts, fails over and goes back (H2 to H9). */
 class HistoryTest {
@@ -166,13 +166,14 @@ class HistoryTest {
   }
 
   @Test
-  @ExpectedToFail("what a server acknowledges while it hears no controller is known only to it")
-  void soIsOneOfAWriteThatNoControllerCouldRecord() {
+  void aWriteThatNoControllerCanRecordIsNotAcknowledgedSoItsRollbackLosesNothing() {
     start(1);
     List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
-    cluster.await(database.recordedCommitFrom(owner.name()));
+
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isFalse();
+
     rollBackAsTheOwnerDies(true);
-    assertRefused();
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
   private void rollBackAsTheOwnerDies(boolean controllersDieToo) {
@@ -188,21 +189,40 @@ class HistoryTest {
   }
 
   @Test
-  void onlyTheFirstWriteWaitsForSilentControllersAndAllDoOnceTheyAreBack() {
+  void writesStopSoonAfterTheControllersFallSilentAndGoOnOnceTheyAreBack() {
     start(1);
+    Gate gate = database.gateOf(owner.name());
     cluster.world.wires().hold(owner.name(), "controller-*");
     var first = database.recordedCommitFrom(owner.name());
-    cluster.runFor(seconds(0.45));
-    assertThat(first).isNotDone();
+    cluster.runFor(seconds(0.2));
+    assertThat(gate.lacksRecorder()).isFalse();
     cluster.runFor(seconds(0.1));
-    assertThat(first).isCompletedWithValue(false);
+    assertThat(gate.lacksRecorder()).isTrue();
     var second = database.recordedCommitFrom(owner.name());
-    cluster.runFor(seconds(0.01));
+    cluster.runFor(seconds(0.5));
     assertThat(second).isCompletedWithValue(false);
+    assertThat(first).isNotDone();
 
     cluster.world.wires().heal();
-    cluster.runFor(seconds(1));
+    assertThat(cluster.await(first)).isTrue();
+    assertThat(gate.lacksRecorder()).isFalse();
     assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdleServerLearnsOfTheirSilenceWithoutAWriteAndKeepsItsTenure(boolean killed) {
+    start(1);
+    if (killed) {
+      List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+    } else {
+      cluster.controllers.values().forEach(SimProcess::pause);
+    }
+    cluster.runFor(seconds(killed ? 0.05 : 2));
+    assertThat(database.gateOf(owner.name()).lacksRecorder()).isTrue();
+
+    cluster.runFor(seconds(10));
+    assertThat(owner.serves(POSITION)).isTrue();
   }
 
   @Test
@@ -537,6 +557,18 @@ class HistoryTest {
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
+  @Test
+  void aStandbyThatNeedsSomeSecondsToReplayFailsNoRecovery() {
+    start(1);
+    loseControllersAndServers(() -> database.divergeFrom("db2"));
+    var recovery = cluster.admin.withTimeout(seconds(50)).recover();
+    cluster.runFor(seconds(12));
+    assertThat(recovery).isNotDone();
+
+    database.divergeFrom();
+    cluster.await(recovery);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRecoveryNamesAPrimaryWhoseStandbyStaysAway(boolean briefly) {
@@ -591,19 +623,6 @@ class HistoryTest {
 
     assertThat(acceptLoss()).isPositive();
     cluster.await(cluster.admin.recover());
-  }
-
-  @Test
-  @ExpectedToFail("every disk and every memory that knew of the commit is gone")
-  void aRecoveryNoticesARollbackThoughEveryServerHasRestarted() {
-    start(1);
-    loseControllersAndServers(() -> {
-      database.rollBack(1);
-      database.forgiveLoss(); // Or the fake itself would stop the recovery.
-    });
-
-    assertThatThrownBy(() -> cluster.await(cluster.admin.recover()))
-        .hasMessageContaining("accept-loss");
   }
 
   private void assertRecoveryStops(CompletableFuture<Void> recovery, String why) {

@@ -1,6 +1,7 @@
 package dev.rangefence.store.history;
 
 import dev.rangefence.store.HolderId;
+import dev.rangefence.store.StoreUnavailable;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -11,6 +12,10 @@ import java.util.function.BooleanSupplier;
  * it is final (H2). Any thread.
  */
 public final class Gate {
+  /** Why a call fails, or a write is refused, for want of the controllers' record (H8). */
+  public static final String UNRECORDED =
+      "no controller answers, and on PostgreSQL a write counts only once they have recorded it";
+
   /** One failed look may be a connection that is about to be replaced. */
   private static final int FAILED_LOOKS_IN_AN_OUTAGE = 3;
 
@@ -22,6 +27,11 @@ public final class Gate {
      * Yields false if the controllers do not answer, or no longer admit that instance. Any thread.
      */
     CompletableFuture<Boolean> whenRecorded(long instance, CommitMark mark);
+
+    /** Whether a mark is likely to be kept soon. No answer's truth rests on it. Any thread. */
+    default boolean isAnswering() {
+      return true;
+    }
   }
 
   private volatile Recorder recorder = (_, _) -> CompletableFuture.completedFuture(true);
@@ -36,6 +46,11 @@ public final class Gate {
   public Gate(Ruling first) {
     ruling = first;
     follow(first);
+  }
+
+  /** The failure of a read that the database has answered, and that may not be shown. */
+  public static StoreUnavailable unrecorded() {
+    return StoreUnavailable.unreachable(UNRECORDED);
   }
 
   /**
@@ -99,7 +114,12 @@ public final class Gate {
     recorder = next;
   }
 
-  /** An answer that rests on these commits waits for this. See {@link Recorder#whenRecorded}. */
+  /** Whether the gate is open, but a commit that was made now would wait in vain for its record. */
+  public boolean lacksRecorder() {
+    return !(recorder.isAnswering() && isRulingCurrent()) && ruling() instanceof Ruling.Open;
+  }
+
+  /** An answer that rests on these commits leaves only if this yields true (H8). */
   public CompletableFuture<Boolean> whenRecorded(long instance, CommitMark restsOn) {
     return recorder.whenRecorded(instance, restsOn);
   }

@@ -13,6 +13,11 @@ public interface RestorableStore extends Store {
   /** How often each cache server and the leading controller look at the database. */
   Duration LOOK_PAUSE = Duration.ofMillis(100);
 
+  /** Whether {@code store} takes no commit just now, only for want of the controllers (H8). */
+  static boolean awaitsControllers(Store store) {
+    return store instanceof RestorableStore database && database.gate().lacksRecorder();
+  }
+
   /** The one gate of this process. For any thread. */
   Gate gate();
 

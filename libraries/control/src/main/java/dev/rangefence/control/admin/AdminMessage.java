@@ -91,8 +91,8 @@ public sealed interface AdminMessage {
   record AcceptLoss(long instance) implements AdminMessage {}
 
   /**
-   * The database is refused, since it lacks at least so many acknowledged commits (H3). With 0 it
-   * may lack some that only absent cache servers know of (H6).
+   * The database is refused, since it lacks at least so many acknowledged commits (H3). With 0,
+   * absent cache servers may still be using a former one (H6).
    */
   @Tag(60)
   record Loss(long instance, long commits) implements AdminMessage {}

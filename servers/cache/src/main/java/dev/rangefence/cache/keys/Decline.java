@@ -4,6 +4,7 @@ import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.history.Gate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ public record Decline(Refusal refusal, String cause) {
   public static final Decline RESTORING = new Decline(Refusal.STORAGE_ERROR, Restores.UNFINISHED);
   public static final Decline UNWELCOMED =
       new Decline(Refusal.UNAVAILABLE, "the server has started, and waits for the controllers");
+
+  /** The database has answered, but the controllers have not recorded what it showed (H8). */
+  static final Decline UNRECORDED = after(Gate.unrecorded());
 
   /** What a reader is told when storage has failed its read. */
   public static Decline after(@Nullable Throwable failure) {

@@ -44,7 +44,7 @@ final class StalledMisses {
 
     @Override
     public boolean passesDecline(Decline why) {
-      return open.remove(this);
+      return why.equals(Decline.UNRECORDED) ? passesFound() : open.remove(this);
     }
 
     void refuse(Decline why) {

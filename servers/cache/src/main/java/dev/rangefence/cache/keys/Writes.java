@@ -7,6 +7,7 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import java.lang.System.Logger;
@@ -61,6 +62,9 @@ final class Writes {
         && database.gate().ruling() instanceof Ruling.Closed(boolean refused, String reason)
         && refused) {
       refuse(write, Refusal.STORAGE_ERROR, reason); // No tenure begins until an operator acts (H3).
+    } else if (RestorableStore.awaitsControllers(shard.store())
+        && !write.transaction().changes().isEmpty()) {
+      refuse(write, Refusal.UNAVAILABLE, Gate.UNRECORDED); // Before it drops entries and leases.
     } else if (tenure == null) {
       hold(write);
     } else {

@@ -74,7 +74,12 @@ final class HistoryFollower {
   void close() {
     closed = true;
     ticker.cancel();
-    recorder.giveUp();
+    recorder.close();
+  }
+
+  /** The next session begins with a ruling. */
+  void onSessionEnded() {
+    recorder.onSilence();
   }
 
   void onRuled(Ruled next) {

@@ -84,6 +84,8 @@ final class LeaseKeeper {
 
     void onLeaseEnded();
 
+    void onSessionEnded();
+
     /** What controllers that are being rebuilt must learn from this server (H9). */
     Optional<LeaseMessage> wordToHalted();
   }
@@ -209,6 +211,7 @@ final class LeaseKeeper {
     if (session != null) {
       session.link.close();
       session = null;
+      listener.onSessionEnded();
       dropScout();
       loop.schedule(pause.toNanos() + backoff.nextNanos(loop.random()), this::connect);
     }

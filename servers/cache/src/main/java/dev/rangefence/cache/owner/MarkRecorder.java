@@ -15,13 +15,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * Holds answers back until the controllers have committed a mark that covers them (H8). Once they
- * have let one wait in vain, none waits until they answer again, so writes go on without them.
- * {@link #whenRecorded} is for any thread, and the rest for the agent's loop.
+ * Holds answers back until the controllers have committed a mark that covers them (H8). Only their
+ * word lets an answer go. The timers here decide how soon a call fails, never that it succeeds.
+ *
+ * <p>A commit that they cannot record makes its keys unreadable until they can. So once they are
+ * silent, the gate takes no further commit. {@link #whenRecorded} and {@link #isAnswering} are for
+ * any thread, and the rest for the agent's loop.
  */
 final class MarkRecorder implements Gate.Recorder {
-  /** Short enough that a write which meets the start of an outage still ends in its time. */
-  private static final Duration PATIENCE = Duration.ofMillis(500);
+  /** Far above a commit of the controllers. The writes of this span are at risk in an outage. */
+  private static final Duration SILENCE = Duration.ofMillis(250);
+
+  /** A store's calls end within a few seconds. This outlasts most elections. */
+  private static final Duration DEADLINE = Duration.ofSeconds(2);
 
   private record Wait(CommitMark mark, CompletableFuture<Boolean> recorded) {}
 
@@ -33,7 +39,7 @@ final class MarkRecorder implements Gate.Recorder {
   private long instance = Instance.NONE.id();
 
   private CommitMark recorded = CommitMark.NONE;
-  private boolean unheard;
+  private volatile boolean silent;
 
   /**
    * @param report sends the gate's mark to the leader, unless it has been sent
@@ -45,10 +51,12 @@ final class MarkRecorder implements Gate.Recorder {
 
   @Override
   public synchronized CompletableFuture<Boolean> whenRecorded(long on, CommitMark mark) {
-    if (on != instance) {
+    if (!isAdmitted(on)) {
       return completedFuture(false);
-    } else if (recorded.covers(mark) || unheard) {
-      return completedFuture(recorded.covers(mark));
+    } else if (recorded.covers(mark)) {
+      return completedFuture(true);
+    } else if (silent) {
+      return completedFuture(false);
     } else if (waits.isEmpty() || !waits.getLast().mark().equals(mark)) {
       Wait wait = new Wait(mark, new CompletableFuture<>());
       waits.add(wait);
@@ -57,12 +65,17 @@ final class MarkRecorder implements Gate.Recorder {
     return waits.getLast().recorded();
   }
 
+  @Override
+  public boolean isAnswering() {
+    return !silent;
+  }
+
   void onRuled(Ruling ruling) {
     long next = ruling instanceof Ruling.Open open ? open.instance() : Instance.NONE.id();
     List<Wait> ended = List.of();
     synchronized (this) {
-      unheard = false;
-      if (next != instance) {
+      silent = false;
+      if (!isAdmitted(next)) {
         instance = next;
         recorded = CommitMark.NONE;
         ended = take(_ -> true);
@@ -74,29 +87,43 @@ final class MarkRecorder implements Gate.Recorder {
   void onRecorded(CommitMark mark) {
     List<Wait> ended;
     synchronized (this) {
-      unheard = false;
+      silent = false;
       recorded = recorded.max(mark);
       ended = take(wait -> recorded.covers(wait.mark()));
     }
     ended.forEach(wait -> wait.recorded().complete(true));
   }
 
-  void giveUp() {
-    List<Wait> ended;
-    synchronized (this) {
-      unheard = true;
-      ended = take(_ -> true);
-    }
-    ended.forEach(wait -> wait.recorded().complete(false));
+  /** What waits already goes on waiting, since the next leader may be quick. */
+  void onSilence() {
+    silent = true;
+  }
+
+  void close() {
+    onSilence();
+    giveUp(_ -> true);
+  }
+
+  private boolean isAdmitted(long other) {
+    return other == instance;
   }
 
   private void begin(Wait wait) {
     report.run();
-    Timer patience = loop.schedule(PATIENCE, this::giveUp);
-    wait.recorded().thenRun(patience::cancel);
+    Timer silence = loop.schedule(SILENCE, this::onSilence);
+    Timer deadline = loop.schedule(DEADLINE, () -> giveUp(wait::equals));
+    wait.recorded()
+        .thenRun(() -> {
+          silence.cancel();
+          deadline.cancel();
+        });
   }
 
-  private List<Wait> take(Predicate<Wait> ends) {
+  private void giveUp(Predicate<Wait> ends) {
+    take(ends).forEach(wait -> wait.recorded().complete(false));
+  }
+
+  private synchronized List<Wait> take(Predicate<Wait> ends) {
     List<Wait> ended = waits.stream().filter(ends).toList();
     waits.removeIf(ends);
     return ended;

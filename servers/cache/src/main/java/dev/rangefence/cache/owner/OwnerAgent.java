@@ -359,6 +359,13 @@ public final class OwnerAgent implements Ownership {
     }
 
     @Override
+    public void onSessionEnded() {
+      if (history != null) {
+        history.onSessionEnded();
+      }
+    }
+
+    @Override
     public long lastChange() {
       return lastChange;
     }

@@ -5,6 +5,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +103,7 @@ final class StorageWatch {
       return;
     }
     GuardInstaller.probe(store, position)
+        .thenApply(answered -> answered || RestorableStore.awaitsControllers(store))
         .thenAccept(answered -> {
           boolean lasting = loop.clock().nanos() - sinceNanos >= TROUBLE_AFTER_NANOS;
           troubleAt = !answered && lasting ? position : null;

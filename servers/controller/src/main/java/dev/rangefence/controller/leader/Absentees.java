@@ -10,12 +10,12 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The cache servers that may have acknowledged commits which nobody else knows of (H6): their
- * leases ended before they had reported a final mark.
+ * The cache servers that may still be using a former database (H6): their leases ended before they
+ * had closed their gates, and their guards stand there. Those of release 0.3.2 may also have
+ * acknowledged commits that nobody else knows of.
  *
- * <p>A lease stops counting once its ranges are fenced. A fence is a commit that follows all of the
- * lease's writes, and is in the marks itself. Until then the map names the lease, so a new leader
- * knows of it too.
+ * <p>A lease stops counting once its ranges are fenced, which the former database then shows. Until
+ * then the map names the lease, so a new leader knows of it too.
  */
 final class Absentees {
   private final ControllerState state;

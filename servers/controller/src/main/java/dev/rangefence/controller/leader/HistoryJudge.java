@@ -38,12 +38,12 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A restart and a rollback look alike until the database is compared with all that was
- * acknowledged, and what was acknowledged while no controller answered is known only to cache
- * servers. So an examination ends only when the holder of every lease has closed its gate and
- * reported its mark, or its lease has ended. Until then nobody writes to the new instance, whose
- * counts therefore cannot catch up with the marks and hide a loss. A lease that ended in silence
- * leaves a doubt. That does not hold up a restart, or a plain crash would need an operator, but it
- * holds up any other copy of the database.
+ * acknowledged, which the committed mark covers. An examination ends only when the holder of every
+ * lease has closed its gate and reported its mark, or its lease has ended. Until then nobody writes
+ * to the new instance, whose counts therefore cannot catch up with the mark and hide a loss.
+ *
+ * <p>The holder of a lease that ended in silence may be cut off with the former database, and go on
+ * serving hits on its word. That cannot be after a restart, but it holds up any other copy.
  */
 final class HistoryJudge {
   private static final Logger LOG = System.getLogger(HistoryJudge.class.getName());
@@ -80,7 +80,7 @@ final class HistoryJudge {
   private CommitMark acknowledged;
   private @Nullable Ruled ruled;
 
-  /** The instance that lacks commits, or may, while it is refused for that. */
+  /** The instance that is refused until an operator accepts it. */
   private @Nullable Instance lacking;
 
   /** The instance that the current ruling closed the gates for. */
@@ -303,8 +303,8 @@ final class HistoryJudge {
     rule(
         new Ruling.Closed(
             true,
-            "the database was replaced by a copy that may lack acknowledged commits, and these"
-                + " cache servers have not said what they acknowledged: "
+            "the database was replaced by a copy, and these cache servers are not heard, so they"
+                + " may still be using the former one: "
                 + (absent.size() > MAX_NAMED ? names + " and others" : names)
                 + ". Reconnect them without a restart, or bring back the former database. Or stop"
                 + " that database, and go on with 'rangefence accept-loss'"));

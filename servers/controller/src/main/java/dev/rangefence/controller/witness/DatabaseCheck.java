@@ -43,7 +43,7 @@ public final class DatabaseCheck {
   private volatile @Nullable String objection;
   private boolean consentWouldDo;
   private @Nullable Long consentNanos;
-  private boolean disputed;
+  private long disputedSinceNanos;
   private Set<String> unheard = Set.of();
   private long unheardSinceNanos;
   private long stalledSinceNanos;
@@ -97,6 +97,7 @@ public final class DatabaseCheck {
     CompletableFuture<Instance> fit = new CompletableFuture<>();
     unheard = Set.of(); // They may have answered since an earlier run.
     stalledSinceNanos = term.nanos() + LISTENING.toNanos();
+    disputedSinceNanos = stalledSinceNanos;
     term.after(LISTENING, () -> look(database, fit));
     return fit;
   }
@@ -134,13 +135,13 @@ public final class DatabaseCheck {
   }
 
   private boolean isFit(Choice choice, Instance found, CommitMark wanted) {
-    // A standby may show a commit a moment before its primary does, so one look refuses no command.
-    boolean disputedBefore = disputed;
-    disputed = !choice.ahead().isEmpty();
-    if (disputed) {
-      noteLoss(null, disputedBefore ? describeDispute(choice) : null);
+    if (!choice.ahead().isEmpty()) {
+      // Each standby counts as ahead at first, so only a lasting dispute refuses a command.
+      noteLoss(null, term.passed(SILENCE, disputedSinceNanos) ? describeDispute(choice) : null);
       return false;
-    } else if (found.id() == lossAcceptedOn) {
+    }
+    disputedSinceNanos = term.nanos();
+    if (found.id() == lossAcceptedOn) {
       return true;
     }
     String lacks = found.inLifeOf(wanted).objection(wanted);
@@ -172,10 +173,11 @@ public final class DatabaseCheck {
   }
 
   private static String describeDispute(Choice choice) {
-    return ("the database's servers have gone different ways, and nothing shows which has every"
-            + " acknowledged write: %s may lack commits of %s. Leave up the primary that the"
-            + " cluster wrote to last and its standbys, stop the others, and run 'rangefence"
-            + " recover --without-missing'")
+    return ("nothing shows which of the database's servers has every acknowledged write: %1$s may"
+            + " lack commits of %2$s. A standby is cleared once it has replayed the latest commit"
+            + " of %1$s, and the recovery then goes on by itself. Otherwise leave up the primary"
+            + " that the cluster wrote to last and its standbys, stop the others, and run"
+            + " 'rangefence recover --without-missing'")
         .formatted(choice.name(), String.join(", ", choice.ahead()));
   }
 

@@ -88,6 +88,11 @@ public final class ClusterQueries {
     return sum(cacheStats(run), count);
   }
 
+  /** A count of each cache node that is running. */
+  static List<Long> each(Run run, Count count) {
+    return cacheStats(run).stream().map(node -> node.count(count)).toList();
+  }
+
   private static long sum(List<CacheStats> stats, Count count) {
     return stats.stream().mapToLong(node -> node.count(count)).sum();
   }

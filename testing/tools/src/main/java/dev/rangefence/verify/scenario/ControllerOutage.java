@@ -12,11 +12,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All controllers are killed, later paused, and in the full form killed in the middle of a move.
- * Owners go on under storage's word (L10).
+ * Owners go on under storage's word (L10). On PostgreSQL they take no writes meanwhile (H8).
  */
 final class ControllerOutage implements Scenario {
   /** By now every term that the controllers granted is over. */
@@ -24,6 +27,29 @@ final class ControllerOutage implements Scenario {
 
   /** Holds a move open for long enough to kill its leader, and costs no lease. */
   private static final Duration LAG = Duration.ofMillis(600);
+
+  /** The share of reads that were hits, and each cache server's hits a second. */
+  private record Hits(double share, List<Double> rates) {
+    static Hits during(Run run, Duration period) {
+      long startNanos = run.recorder().nanos();
+      List<Long> first = ClusterQueries.each(run, Count.HITS);
+      double share = ClusterQueries.hitShare(run, () -> Waiting.sleep(period));
+      List<Long> last = ClusterQueries.each(run, Count.HITS);
+      double seconds = (run.recorder().nanos() - startNanos) / 1e9;
+      return new Hits(
+          share,
+          IntStream.range(0, first.size())
+              .mapToObj(i -> (last.get(i) - first.get(i)) / seconds)
+              .toList());
+    }
+
+    double lowestRatioTo(Hits other) {
+      return IntStream.range(0, rates.size())
+          .mapToDouble(i -> rates.get(i) / Math.max(1, other.rates.get(i)))
+          .min()
+          .orElseThrow();
+    }
+  }
 
   @Override
   public String name() {
@@ -36,7 +62,10 @@ final class ControllerOutage implements Scenario {
     run.admin().setSharder(false).join();
     for (NodeFault fault : List.of(NodeFault.KILL, NodeFault.PAUSE)) {
       run.await("no range is moving", () -> run.admin().status().join().unsettledRanges() == 0);
-      endure(run, fault, outage);
+      endure(run, fault, outage, false);
+    }
+    if (!run.hasStorageNodes()) {
+      endure(run, NodeFault.KILL, outage, true);
     }
     if (!run.settings().isShort()) {
       interruptMove(run, owner -> Rule.delay(owner, "controller", LAG), "after the release");
@@ -46,7 +75,10 @@ final class ControllerOutage implements Scenario {
     run.expect("every server keeps its lease", expired == 0, expired + " expired");
   }
 
-  /** The range must fall back to its old owner (M6), under the guard of the target (M7). */
+  /**
+   * The range must fall back to its old owner (M6), under the guard of the target (M7). On
+   * PostgreSQL that would take a commit, so it is read from storage.
+   */
   private static void interruptMove(Run run, Function<String, Rule> lag, String when) {
     run.await("no range is moving", () -> run.admin().status().join().unsettledRanges() == 0);
     Load load = run.load();
@@ -59,7 +91,8 @@ final class ControllerOutage implements Scenario {
             .orElseThrow();
     List<Key> keys =
         run.newKeys("moving").filter(ClusterQueries.ownedBy(run, owner.name())).limit(1).toList();
-    Timer writes = load.stream(20, keys, load::put);
+    OutageOnDatabase onDatabase = run.hasStorageNodes() ? null : new OutageOnDatabase(run, keys);
+    Timer writes = onDatabase == null ? load.stream(20, keys, load::put) : Timer.NONE;
     Timer reads = load.stream(200, keys, (sender, key) -> load.read(sender, List.of(key)));
     List<LocalNode> controllers = run.cluster().nodes(Role.CONTROLLER);
     long startNanos = run.recorder().nanos();
@@ -77,45 +110,92 @@ final class ControllerOutage implements Scenario {
                   .filter(node -> !node.equals(leader))
                   .forEach(node -> NodeFault.KILL.strike(run, node));
             });
+    if (onDatabase != null) {
+      onDatabase.onStruck();
+    }
     // Longer than a write's timeout, so that none can simply outwait the outage.
     Waiting.sleep(Duration.ofSeconds(15));
-    run.step("bring the controllers back", () -> controllers.forEach(LocalNode::start));
-    controllers.forEach(LocalNode::awaitReady);
-    Episode.recover(run);
+    bringBack(run, onDatabase, LocalNode::start);
     List.of(writes, reads).forEach(load::cancel);
 
-    RecentOperations all = RecentOperations.since(run.recorder(), startNanos);
-    run.expect(
-        "all controllers killed in a move, " + when + ": no read or write fails",
-        !finished.get() && all.failures() == 0,
-        all.failures() + " of " + all.operations().size() + " failed");
+    String what = "all controllers killed in a move, " + when + ": ";
+    run.expect(what + "it is unfinished", !finished.get(), "finished: " + finished.get());
+    if (onDatabase == null) {
+      expectNoFailure(run, what + "no read or write fails", since(run, startNanos));
+    } else {
+      onDatabase.expect(what);
+    }
   }
 
-  private static void endure(Run run, NodeFault fault, Duration outage) {
-    List<LocalNode> controllers = run.cluster().nodes(Role.CONTROLLER);
-    double hitsBefore = ClusterQueries.hitShare(run, () -> Waiting.sleep(Duration.ofSeconds(2)));
+  /**
+   * @param atRest whether no write is in flight as the outage begins
+   */
+  private static void endure(Run run, NodeFault fault, Duration outage, boolean atRest) {
+    OutageOnDatabase onDatabase =
+        run.hasStorageNodes() ? null : new OutageOnDatabase(run, List.of());
+    Hits before = Hits.during(run, Duration.ofSeconds(2));
     long startNanos = run.recorder().nanos();
-    controllers.forEach(node -> fault.strike(run, node));
+    Runnable strike = () -> run.cluster().nodes(Role.CONTROLLER).forEach(n -> fault.strike(run, n));
+    if (atRest) {
+      run.load()
+          .rest(() -> {
+            Waiting.sleep(OutageOnDatabase.NOTICED);
+            strike.run();
+            Waiting.sleep(OutageOnDatabase.NOTICED);
+          });
+    } else {
+      strike.run();
+    }
+    if (onDatabase != null) {
+      onDatabase.onStruck();
+    }
     Waiting.sleep(TERMS_OVER);
     long grants = ClusterQueries.total(run, Count.LEASES_GRANTED);
-    double hits = ClusterQueries.hitShare(run, () -> Waiting.sleep(outage.minus(TERMS_OVER)));
+    Hits hits = Hits.during(run, outage.minus(TERMS_OVER));
     grants = ClusterQueries.total(run, Count.LEASES_GRANTED) - grants;
-    run.step(
-        "bring the controllers back",
-        () -> controllers.forEach(fault == NodeFault.KILL ? LocalNode::start : LocalNode::resume));
-    controllers.forEach(LocalNode::awaitReady);
-    Episode.recover(run);
+    bringBack(run, onDatabase, fault == NodeFault.KILL ? LocalNode::start : LocalNode::resume);
 
-    RecentOperations all = RecentOperations.since(run.recorder(), startNanos);
-    String what = "all controllers " + (fault == NodeFault.KILL ? "killed: " : "paused: ");
-    run.expect(
-        what + "no read or write fails",
-        all.failures() == 0,
-        all.failures() + " of " + all.operations().size() + " failed");
+    String what =
+        "all controllers "
+            + (fault == NodeFault.KILL ? "killed" : "paused")
+            + (atRest ? " with no write in flight: " : ": ");
+    if (onDatabase == null) {
+      expectNoFailure(run, what + "no read or write fails", since(run, startNanos));
+    } else {
+      onDatabase.expect(what);
+    }
+    if (atRest) {
+      expectNoFailure(run, what + "no read fails", since(run, startNanos).reads());
+    }
+    // A key whose write waits for its record is no hit, and each retry counts as another miss.
+    boolean allKeysHit = onDatabase == null || atRest;
+    double slowest = hits.lowestRatioTo(before);
     run.expect(
         what + "hits and read leases go on",
-        hits >= 0.9 * hitsBefore && grants > 0,
-        "%.0f%% hits, against %.0f%% before; %d leases"
-            .formatted(100 * hits, 100 * hitsBefore, grants));
+        (allKeysHit ? hits.share() >= 0.9 * before.share() : slowest >= 0.5) && grants > 0,
+        "%.0f%% hits, against %.0f%% before; each server has %.0f%% of its rate or more; %d leases"
+            .formatted(100 * hits.share(), 100 * before.share(), 100 * slowest, grants));
+  }
+
+  private static void bringBack(
+      Run run, @Nullable OutageOnDatabase onDatabase, Consumer<LocalNode> how) {
+    List<LocalNode> controllers = run.cluster().nodes(Role.CONTROLLER);
+    String text = "bring the controllers back";
+    if (onDatabase == null) {
+      run.step(text, () -> controllers.forEach(how));
+    } else {
+      onDatabase.repair(text, () -> controllers.forEach(how));
+    }
+    controllers.forEach(LocalNode::awaitReady);
+    Episode.recover(run);
+  }
+
+  private static RecentOperations since(Run run, long startNanos) {
+    return RecentOperations.since(run.recorder(), startNanos);
+  }
+
+  private static void expectNoFailure(Run run, String claim, RecentOperations all) {
+    run.expect(
+        claim, all.failures() == 0, all.failures() + " of " + all.operations().size() + " failed");
   }
 }
