@@ -1,18 +1,45 @@
 package dev.rangefence.simulation;
 
 import dev.rangefence.cache.Cache;
+import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.cache.ClusterMember;
 import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.Store;
 import dev.rangefence.testkit.SimProcess;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One run of one cache server, and a look inside it that works even while it is paused. */
 record SimCache(SimProcess process, ClusterMember member) {
+  static ClusterMember.Life startLife(
+      SimProcess process,
+      List<Address> controllers,
+      CacheSettings settings,
+      Store.Opener stores,
+      List<Loop> loops) {
+    OwnerAgent agent =
+        new OwnerAgent(
+            process.name(),
+            process.address(),
+            "",
+            controllers,
+            process,
+            process,
+            process.loop(),
+            stores.open(process.loop()));
+    Cache cache =
+        Cache.start(settings, agent, stores, loops, process, process, new CompositeMeterRegistry());
+    return new ClusterMember.Life(agent, cache);
+  }
+
   OwnerAgent ownership() {
     return member.life().agent();
   }

@@ -2,10 +2,8 @@ package dev.rangefence.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.cache.ClusterMember;
-import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.controller.Controller;
 import dev.rangefence.controller.ControllerSettings;
@@ -359,21 +357,8 @@ final class SimCluster {
   }
 
   private ClusterMember.Life startLife(SimProcess process, List<Loop> loops) {
-    Store.Opener stores = stores(process);
-    OwnerAgent agent =
-        new OwnerAgent(
-            process.name(),
-            process.address(),
-            "",
-            controllerAddresses(),
-            process,
-            process,
-            process.loop(),
-            stores.open(process.loop()));
-    Cache cache =
-        Cache.start(
-            cacheSettings, agent, stores, loops, process, process, new CompositeMeterRegistry());
-    return new ClusterMember.Life(agent, cache);
+    return SimCache.startLife(
+        process, controllerAddresses(), cacheSettings, stores(process), loops);
   }
 
   private Store.Opener stores(SimProcess process) {

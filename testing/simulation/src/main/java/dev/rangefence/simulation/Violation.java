@@ -16,6 +16,8 @@ final class Violation extends AssertionError {
     ONE_INSTANT,
     /** A batch is one write, made at an instant when its checks held. A conflict has a cause. */
     WHOLE_BATCH,
+    /** A database is used only with all that clients were told, or an operator has given up. */
+    NO_SILENT_LOSS,
     /** What the clients saw keeps every promise but the one on outages. */
     HISTORY,
     /** Within 30 s of the last fault, every key takes writes and serves hits again. */

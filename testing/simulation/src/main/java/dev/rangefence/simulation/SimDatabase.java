@@ -1,0 +1,135 @@
+package dev.rangefence.simulation;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.simulation.Violation.Check;
+import dev.rangefence.store.history.Sighting.Instance;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A stand-in for PostgreSQL, with one primary at a time, which restarts, fails over and goes back.
+ * It is also the oracle: no call may get through to a copy that lacks what a client was told.
+ */
+final class SimDatabase {
+  /** The processes that cannot reach it. */
+  final Set<String> cutOff = new HashSet<>();
+
+  private final List<DatabaseCopy> copies = new ArrayList<>();
+  private final Map<Key, NavigableSet<Version>> told = new LinkedHashMap<>();
+  private final Set<Map.Entry<Key, Version>> givenUp = new HashSet<>();
+  private DatabaseCopy copy;
+  private long instance = 1;
+  private long lineage = 1;
+  private long usedInstance;
+  private boolean awaited;
+
+  SimDatabase(Loop loop) {
+    copy = new DatabaseCopy(loop);
+    copies.add(copy);
+  }
+
+  DatabaseCopy copy() {
+    return copy;
+  }
+
+  Instance now() {
+    return new Instance(instance, lineage, copy.mark());
+  }
+
+  /** Whether it was a standby that every commit waited for. */
+  boolean wasAwaited() {
+    return awaited;
+  }
+
+  void restart() {
+    instance++;
+  }
+
+  /**
+   * Loses the last commits, on the same timeline. The result brings back the copy that has them.
+   */
+  Runnable rollBack(int commits) {
+    DatabaseCopy former = copy;
+    long formerLineage = lineage;
+    use(copy.without(commits), lineage);
+    copies.add(copy);
+    return () -> use(former, formerLineage);
+  }
+
+  /** Like {@link #rollBack}, on a new timeline. A standby that lacks nothing was synchronous. */
+  Runnable failOver(int commits) {
+    Runnable bringBack = rollBack(commits);
+    lineage = instance;
+    awaited = commits == 0;
+    return bringBack;
+  }
+
+  private void use(DatabaseCopy next, long itsLineage) {
+    restart();
+    copy = next;
+    lineage = itsLineage;
+    awaited = false;
+  }
+
+  /** An operator gives up all that the present copy lacks, also what is yet to reach a client. */
+  void giveUpLosses() {
+    for (DatabaseCopy other : copies) {
+      other.versions().stream()
+          .filter(each -> !copy.versions().contains(each))
+          .forEach(givenUp::add);
+    }
+  }
+
+  /** A call has passed a gate. */
+  void onUse() {
+    if (usedInstance != instance) {
+      usedInstance = instance;
+      told.forEach((key, versions) -> versions.forEach(version -> checkKept(key, version)));
+    }
+  }
+
+  /** A client was told that {@code key} has this version. */
+  void onTold(Key key, Version version) {
+    if (!version.isAbsent()) {
+      told.computeIfAbsent(key, _ -> new TreeSet<>()).add(version);
+      if (usedInstance == instance) {
+        checkKept(key, version);
+      }
+    }
+  }
+
+  /** The highest version that a client has been told so far. */
+  Version lastTold(Key key) {
+    return told.containsKey(key) ? told.get(key).last() : Version.ABSENT;
+  }
+
+  /** Checks a read, which began when {@code floor} was {@link #lastTold}. */
+  void checkFresh(Key key, Version found, Version floor) {
+    for (Version earlier : told.getOrDefault(key, new TreeSet<>()).headSet(floor, true)) {
+      if ((found.isAbsent() || earlier.isAbove(found))
+          && !givenUp.contains(Map.entry(key, earlier))) {
+        throw new Violation(
+            Check.HISTORY, "a read of %s gave %s, after %s".formatted(key, found, earlier));
+      }
+    }
+  }
+
+  /** No copy has had a write that was merged into a later one (C5). */
+  private void checkKept(Key key, Version version) {
+    Map.Entry<Key, Version> write = Map.entry(key, version);
+    if (!copy.versions().contains(write)
+        && !givenUp.contains(write)
+        && copies.stream().anyMatch(other -> other.versions().contains(write))) {
+      throw new Violation(
+          Check.NO_SILENT_LOSS, "the database is in use without %s of %s".formatted(version, key));
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package dev.rangefence.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.simulation.DatabaseCopy.Committed;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.HolderId;
+import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.KeyPage;
+import dev.rangefence.store.Page;
+import dev.rangefence.store.Stamp;
+import dev.rangefence.store.StampedPage;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.Stored;
+import dev.rangefence.store.Write;
+import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.history.Choice;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Gate;
+import dev.rangefence.store.history.RestorableStore;
+import dev.rangefence.store.history.Ruling;
+import dev.rangefence.store.history.Sighting;
+import dev.rangefence.store.history.Sighting.Instance;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's way to a {@link SimDatabase}, through its process's real gate. The request and the
+ * answer each take a while, and the database may change in between.
+ */
+record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop loop)
+    implements RestorableStore {
+  private static final int WRITE_SLOTS = 2;
+  private static final Sighting UNREACHABLE = new Sighting.Unreachable("it does not answer");
+
+  /**
+   * @param durable what the gate learns from it
+   */
+  private record Answer<R>(R result, long instance, CommitMark restsOn, CommitMark durable) {}
+
+  @Override
+  public CompletableFuture<Stored> read(Key key) {
+    return query(tables -> tables.read(key), copy -> copy.markOf(key));
+  }
+
+  @Override
+  public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
+    return query(
+        tables -> tables.stamps(keys),
+        copy -> keys.stream().map(copy::markOf).reduce(CommitMark.NONE, CommitMark::max));
+  }
+
+  @Override
+  public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
+    return query(tables -> tables.list(prefix, after, limit), DatabaseCopy::mark);
+  }
+
+  @Override
+  public CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit) {
+    return query(tables -> tables.listStamped(prefix, after, limit), DatabaseCopy::mark);
+  }
+
+  @Override
+  public CompletableFuture<Page> scan(Cursor cursor) {
+    return query(tables -> tables.scan(cursor), DatabaseCopy::mark);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
+    return query(tables -> tables.isGuardedFor(holder, intervals), _ -> CommitMark.NONE);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> write(Write write) {
+    return commit(
+        copy -> copy.write(write, anySlot()),
+        new WriteResult.Refused(WriteResult.Reason.UNAVAILABLE),
+        new WriteResult.Doubtful());
+  }
+
+  @Override
+  public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
+    InstallResult retry = new InstallResult.Retry();
+    return commit(copy -> copy.install(interval, token, holder, anySlot()), retry, retry);
+  }
+
+  @Override
+  public CompletableFuture<Token> highestToken() {
+    return roundTrip(() ->
+            isReachable()
+                ? database.copy().tables.highestToken()
+                : SimDatabaseStore.<Token>unavailable())
+        .thenCompose(Function.identity());
+  }
+
+  /** It has new commits confirmed, so that this process's mark keeps up with the others'. */
+  @Override
+  public CompletableFuture<Sighting> look() {
+    Ruling ruling = gate.ruling();
+    return roundTrip(() -> isReachable() ? database.now() : UNREACHABLE)
+        .thenApply(seen -> {
+          gate.note(seen);
+          if (seen instanceof Instance found && admits(ruling, found)) {
+            gate.confirm(found.id(), found.mark());
+          }
+          return seen;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Choice> lookAtLatest() {
+    return look().thenApply(Choice::undisputed);
+  }
+
+  @Override
+  public CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted) {
+    if (!(seen instanceof Instance found) || !found.mark().isPastAdmissionOf(wanted)) {
+      return completedFuture(seen);
+    }
+    return roundTrip(() ->
+        isRunning(found.id())
+            ? new Instance(
+                found.id(),
+                found.lineage(),
+                found
+                    .mark()
+                    .withLastAdmission(database.copy().admissionUpTo(wanted.lastAdmission())))
+            : UNREACHABLE);
+  }
+
+  @Override
+  public CompletableFuture<Sighting> admit(long instance, long life, Token fresh) {
+    return onInstance(instance, copy -> copy.admit(fresh));
+  }
+
+  @Override
+  public CompletableFuture<Sighting> beginLife(long instance, long life, Token floor) {
+    return onInstance(
+        instance,
+        copy -> {
+          copy.beginLife(life, floor);
+          database.restart(); // The life is part of an instance's id.
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> wasAwaited(long instance) {
+    return roundTrip(() -> isRunning(instance) && database.wasAwaited());
+  }
+
+  @Override
+  public void reviewStandbys(long instance) {
+    // No standby comes or goes.
+  }
+
+  @Override
+  public void close() {
+    // It holds nothing.
+  }
+
+  private CompletableFuture<Sighting> onInstance(long instance, Consumer<DatabaseCopy> commit) {
+    return roundTrip(() -> {
+      if (!isRunning(instance)) {
+        return UNREACHABLE;
+      }
+      commit.accept(database.copy());
+      return database.now();
+    });
+  }
+
+  private <R> CompletableFuture<R> query(
+      Function<Store, CompletableFuture<R>> query, Function<DatabaseCopy, CommitMark> restsOn) {
+    return throughGate(
+        copy ->
+            new Answer<>(
+                query.apply(copy.tables).join(),
+                database.now().id(),
+                restsOn.apply(copy),
+                copy.mark()),
+        SimDatabaseStore::unavailable);
+  }
+
+  private <R> CompletableFuture<R> commit(
+      Function<DatabaseCopy, Committed<R>> commit, R refused, R doubtful) {
+    if (gate.lacksRecorder()) {
+      return roundTrip(() -> refused);
+    }
+    return this.<R>throughGate(
+            copy -> {
+              Committed<R> done = commit.apply(copy);
+              return new Answer<>(done.result(), database.now().id(), done.mark(), done.mark());
+            },
+            () -> completedFuture(refused))
+        .exceptionally(_ -> doubtful);
+  }
+
+  /** Fails if the call was made, but its answer may not be shown (H2, H8). */
+  private <R> CompletableFuture<R> throughGate(
+      Function<DatabaseCopy, Answer<R>> call, Supplier<CompletableFuture<R>> ifNotMade) {
+    Ruling ruling = gate.ruling();
+    Supplier<Supplier<CompletableFuture<R>>> atDatabase =
+        () -> {
+          if (!isReachable() || !admits(ruling, database.now())) {
+            return ifNotMade;
+          }
+          database.onUse();
+          Answer<R> answer = call.apply(database.copy());
+          return () -> show(answer);
+        };
+    return roundTrip(atDatabase).thenCompose(Supplier::get);
+  }
+
+  private <R> CompletableFuture<R> show(Answer<R> answer) {
+    if (!gate.confirm(answer.instance(), answer.durable())) {
+      return unavailable();
+    }
+    return gate.whenRecorded(answer.instance(), answer.restsOn())
+        .thenComposeAsync(
+            kept -> kept ? completedFuture(answer.result()) : failedFuture(Gate.unrecorded()),
+            loop);
+  }
+
+  private static boolean admits(Ruling ruling, Instance found) {
+    return ruling instanceof Ruling.Open(long admitted, CommitMark known)
+        && admitted == found.id()
+        && found.mark().covers(known);
+  }
+
+  private static <R> CompletableFuture<R> unavailable() {
+    return failedFuture(StoreUnavailable.unreachable("the database may not be used just now"));
+  }
+
+  private boolean isReachable() {
+    return !database.cutOff.contains(process);
+  }
+
+  private boolean isRunning(long instance) {
+    return isReachable() && database.now().id() == instance;
+  }
+
+  private int anySlot() {
+    return 1 + loop.random().nextInt(WRITE_SLOTS);
+  }
+
+  private <T> CompletableFuture<T> roundTrip(Supplier<T> atDatabase) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.schedule(
+        latencyNanos(),
+        () -> {
+          T answer = atDatabase.get();
+          loop.schedule(latencyNanos(), () -> result.complete(answer));
+        });
+    return result;
+  }
+
+  /** From 0.1 to 30 ms, and mostly short. */
+  private long latencyNanos() {
+    return 100_000L + (loop.random().nextLong(30_000_000) >> loop.random().nextInt(8));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.rangefence.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.mutation.Mutant;
+import dev.rangefence.simulation.Violation.Check;
+import dev.rangefence.store.history.CommitMark;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A database that goes back loses nothing unnoticed, and does without rules H3, H4 and H8. */
+class DatabaseDisastersTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 60);
+  private static final String RECORDER = "cache.owner.MarkRecorder";
+  private static final String JUDGE = "controller.leader.HistoryJudge";
+  private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
+
+  @BeforeAll
+  static void quiet() {
+    Simulate.silenceLogs();
+  }
+
+  @Test
+  void everySeedKeepsThePromises() {
+    assertThat(
+            LongStream.rangeClosed(1, SEEDS)
+                .parallel()
+                .mapToObj(seed -> "seed " + seed + ": " + DatabaseDisasters.failureOf(seed))
+                .filter(result -> !result.endsWith(": null")))
+        .isEmpty();
+  }
+
+  @Test
+  void withNoWaitForTheRecordAWriteIsLost() {
+    assertCaught(
+        Check.NO_SILENT_LOSS, new Mutant(RECORDER, "whenRecorded", code -> yes(code).areturn()));
+  }
+
+  @Test
+  void soIsOneThatIsShownOnceTheControllersAreSilent() {
+    assertCaught(
+        Check.NO_SILENT_LOSS,
+        Mutant.replacingCalls(
+            RECORDER, "whenRecorded", "completedFuture", code -> yes(code.pop())));
+  }
+
+  @Test
+  void andOneThatOnlyTheLeadersMemoryHas() {
+    ClassDesc judge = ClassDesc.of("dev.rangefence." + JUDGE);
+    ClassDesc mark = ClassDesc.of(CommitMark.class.getName());
+    assertCaught(
+        Check.NO_SILENT_LOSS,
+        Mutant.replacingCalls(
+            JUDGE,
+            "tellRecorded",
+            "mark",
+            code -> code.pop().aload(0).getfield(judge, "acknowledged", mark)));
+  }
+
+  @Test
+  void withNoComparisonOfMarksEveryRollbackPassesForARestart() {
+    assertCaught(
+        Check.NO_SILENT_LOSS,
+        new Mutant("store.history.Sighting", "objection", code -> code.aconst_null().areturn()));
+  }
+
+  @Test
+  void withTenuresKeptALostValueIsServedForEver() {
+    assertCaught(
+        Check.RECOVERY,
+        new Mutant("cache.owner.HistoryFollower", "serveOnly", CodeBuilder::return_));
+  }
+
+  private static CodeBuilder yes(CodeBuilder code) {
+    return code.getstatic(ConstantDescs.CD_Boolean, "TRUE", ConstantDescs.CD_Boolean)
+        .invokestatic(
+            FUTURE, "completedFuture", MethodTypeDesc.of(FUTURE, ConstantDescs.CD_Object));
+  }
+
+  private static void assertCaught(Check check, Mutant mutant) {
+    assertThat(
+            LongStream.rangeClosed(1, 600)
+                .mapToObj(seed -> mutant.failureOf(DatabaseDisasters.class, seed))
+                .filter(failure -> failure != null && failure.contains(check.name()))
+                .findFirst())
+        .as("a seed that fails " + check)
+        .isPresent();
+  }
+}
