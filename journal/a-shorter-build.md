@@ -1,6 +1,6 @@
 # A shorter build
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released. [A test run in lanes](a-test-run-in-lanes.md) replaces it.
 
 Evidence: the log of one whole run before the change, and parts timed on a busy machine.
 

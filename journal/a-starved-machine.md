@@ -82,6 +82,8 @@ where the check requires an answer or `OVERLOADED`. We tried keeping an earlier 
 
 ## Four scenarios on 32 cores
 
+**Outdated:** every scenario [is now confined](a-test-run-in-lanes.md#confining-the-scenarios).
+
 At c70fff4c, `owner-crash` failed beside `churn`, `guard-loss` and a starting `controller-outage`. After the kill, a client had no answer for 260 ms, where 250 are allowed. The run before had 112 ms.
 **This is not fixed.** The history shows reads of up to 120 ms before the kill, and after it 100 to 600 ms for single keys and up to 3 s for reads of several, for at least 700 ms.
 The cause may be the neighbours, or the takeover's own [compiling and backup reads](when-a-server-dies.md). We measured neither in that run.

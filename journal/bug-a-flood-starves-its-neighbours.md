@@ -1,5 +1,7 @@
 # A flood probably starved its neighbours in CI
 
+**Partly outdated:** each scenario [now owns its cores](a-test-run-in-lanes.md).
+
 In one full run, `overload` needed 41.6 s for its cold start where 30 are allowed, and `rolling-restart` failed 28 reads. Nothing was stale or lost.
 Both happened in the same 45 s, while `surplus` flooded its cluster and a fourth cluster started. In the run before, which passed, those phases had missed each other.
 

@@ -44,7 +44,7 @@ The limit is promised with spare CPU time, and the manual asks for eight cores t
 |---|---|
 | A proxy with a thread for each link, which writes without its queue | From the start of the kill, 178 against 571 ms in one pair of starved runs, but 738 against 677 in another. It has 3,000 threads, and would change every scenario. Not kept |
 | Strike only once the cluster has caught up | It would no longer test a cold cluster |
-| Confine every scenario | [Rejected before](a-starved-machine.md#four-scenarios-on-32-cores): it only eased them |
+| Confine every scenario | [Rejected before](a-starved-machine.md#four-scenarios-on-32-cores): it only eased them. [Done since](a-test-run-in-lanes.md#confining-the-scenarios) |
 | **Run this one alone, on eight cores, with further limits** | Chosen |
 
 It has the same seed, load and first three faults at the same moments. It can no longer borrow idle cores. Silence also counts from before the strike.

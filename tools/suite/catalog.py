@@ -22,9 +22,8 @@ SCENARIOS = "dev.rangefence.acceptance.ScenariosIT"
 # The job "models" does its work, and need not wait for the build.
 MODEL_TEST = "dev.rangefence.acceptance.ModelTest"
 
-# They yield to the other unit tests, of which some have real threads and sockets.
-BEHIND_TESTS = ["nice", "-n", "10"]
-BEHIND_ALL = ["nice", "-n", "19"]
+# What fills every core yields to the other unit tests, of which some have real threads and sockets.
+LAST = ["nice", "-n", "19"]
 
 MAVEN = "mvn --batch-mode --no-transfer-progress -T1C -DskipTests"
 
@@ -47,7 +46,7 @@ BUILD = Job(
 
 
 def linter(language: str, needs: str, script: str) -> Job:
-    return Job(f"lint/{language}", BEHIND_TESTS + shell(script), needs=needs)
+    return Job(f"lint/{language}", shell(script), needs=needs)
 
 
 FILES = "git ls-files -z --cached --others --exclude-standard"
@@ -67,7 +66,7 @@ BESIDE_THE_BUILD = [
     linter("python", "ruff", "ruff check --no-cache && ruff format --no-cache --diff"),
     linter("javascript", "biome", f"{FILES} '*.js' | xargs -0 biome lint --error-on-warnings"),
     linter("c", "cc", f"{FILES} '*.c' | xargs -0 cc -fsyntax-only -Wall -Wextra -Werror"),
-    Job("models", [*BEHIND_ALL, "model/check"], needs="spin"),
+    Job("models", [*LAST, "model/check"], needs="spin"),
     Job("runner", ["python3", "-B", "-m", "unittest", "suite.test_runner"]),
 ]
 
@@ -91,13 +90,12 @@ def find_tests() -> Tests:
             cores = next((n for pattern, n in REAL_TIME.items() if re.search(pattern, name)), 0)
             if test_class == SCENARIOS:
                 tests.real_time += scenarios(module)
-                last_release = [*BEHIND_TESTS, *java, SCENARIOS, "build"]
-                tests.units.append(Job("scenario/upgrade-build", last_release))
+                tests.units.append(Job("scenario/upgrade-build", [*java, SCENARIOS, "build"]))
             elif cores:
                 tests.real_time.append(junit(name, module, java, test_class, cores))
             elif name.startswith("simulation/"):
                 # With more threads, a search for a planted bug only runs more seeds in vain.
-                java = [*BEHIND_ALL, *java, f"-XX:ActiveProcessorCount={min(8, len(CORES))}"]
+                java = [*LAST, *java, f"-XX:ActiveProcessorCount={min(8, len(CORES))}"]
                 tests.simulations.append(junit(name, module, java, test_class))
             elif test_class != MODEL_TEST:
                 tests.units.append(junit(name, module, java, test_class))

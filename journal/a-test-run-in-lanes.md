@@ -1,0 +1,48 @@
+# A test run in lanes
+
+Evidence: see each table. Figures marked *busy* are from a machine of 32 cores with a load of 80 to 140, so their CPU times count and their wall times do not.
+
+## The problem
+
+The whole run took 35 minutes on 32 cores, and stopped at the first module that failed. Tests with real timeouts failed now and then, by what happened to run beside them:
+Spin took every core beside the acceptance tests, and a scenario's result depended on which phases of its three neighbours it met ([one case](bug-a-flood-starves-its-neighbours.md)).
+[An earlier attempt](a-shorter-build.md) stayed inside Maven, and reached 25 minutes.
+
+## The design
+
+`bin/test-all` builds once, and then runs each test class, scenario and linter as a job. Whatever only computes shares the machine. Whatever races a clock runs afterwards, on cores of its own.
+[The manual](../docs/testing.md) has the phases.
+
+| Option | Verdict |
+|---|---|
+| More forks and threads in Maven | A module waits for the tests of those before it, forks cannot be pinned, and one failure ends the run |
+| A call of Maven for each class | Without an install it must walk all earlier modules each time |
+| **JUnit's console launcher, one JVM for each class** | Chosen. It costs about a second for each of 300 classes. The flags and properties are read from the effective poms, so they stand once |
+| A list of tests for each lane | It would be forgotten. Classes are found in the sources, and scenarios are asked of `ScenariosIT`. The file of times only orders them |
+| Lint in the one build | Error Prone and PMD make the chain of modules about four times as long (384 s against 100, *busy*), and every test would wait. They now build a copy, beside the tests |
+| Fixed lanes of 4 and of 8 cores, in two phases | Each phase has an idle tail. With the widest jobs first, freed cores always fit the next job, and narrow jobs fill the end |
+| Two cores for PostgreSQL's tests | They pass so. But as the narrowest they would start last, and one takes 90 s |
+| The kernel's pressure figures for each lane | They need a control group for each. We record instead how busy the lane's cores were, for how many seconds they were full, and what the host stole |
+
+The runner is in Python because it must start before anything is compiled. `mvn verify -Pscenarios` now plays the scenarios in turn, so that only one scheduler remains.
+
+## Most of the simulation's CPU was wasted
+
+The unit tests took 105 minutes of CPU under Maven. A search for a planted bug loads its own copy of the classes, and with 32 threads each ran a seed on code that was not yet compiled, though one of the first seeds usually catches the bug.
+With four threads and the parallel collector, the three longest classes took 423, 468 and 1,092 s of CPU (*busy*, one run each). All other jobs of the pool took 3,265 s, with Spin and the linters, which the 105 minutes leave out.
+We did not time those three alone with 32 threads, so the saving by class is not known. The parallel collector took 10 GB for each JVM, so the run keeps the default, with eight threads. The seeds are the same.
+
+## Confining the scenarios
+
+[It was tried and rejected once](a-starved-machine.md#four-scenarios-on-32-cores), as a change of a fault test after a failure, and `rolling-restart` then lost 3,478 keys on eight cores.
+We expected to have to mend that first. At 780bd9c6 it failed no read in two runs of two, on eight cores that builds also used. We did not find which change since had cured it.
+
+Confinement is no superset of the old conditions. A scenario can no longer borrow cores while it is cold, and no neighbour can take its own. It is the condition for which the manual states the limits.
+
+On four cores that builds also used (*busy*), `AlertsIT`, `BenchIT` and `MaintenanceIT` failed: a group had no leader after 60 s, 19 writes of the set-up failed, and reads failed.
+They and `CrashIT` keep a cluster under load, and get eight cores, which was their share before. The other acceptance tests passed there.
+
+## Linters
+
+Ruff checks the Python, Biome the JavaScript, and the C compiler the one file of C. Ruff found two harmless things in the audit. Its formatter and its demand for annotations leave the audit out.
+SQL has no linter: nearly all of ours is in the bodies of PL/pgSQL functions, which PostgreSQL's tests run. Biome cannot parse our two pages of HTML, so the timeline's script is not linted.
