@@ -1,5 +1,7 @@
 # A recovery never ended if some positions had no group
 
+**Outdated in part.** [No loss counts as certain](bug-recover-takes-a-guess-for-a-certain-loss.md) any more.
+
 Found by a model that reviewed storage, for a group that lost all three disks, and by one that tested the tools, for a group that lost a tablet's arrival.
 
 ## How it showed

@@ -7,6 +7,6 @@ With a quicker "yes" it gave keys up although their nodes were running.
 
 **Fix.** After an answer the command looks again, and sends the consent only if that look still needs it. The last line names only a consent that was sent.
 
-**Left.** A node that has started but not yet reported looks like one that is down.
+**Left.** A node that has started but not yet reported looks like one that is down. [Since then](bug-recover-takes-a-guess-for-a-certain-loss.md), its first report ends the consent.
 
 **Test.** `StorageLossesTest`.

@@ -72,12 +72,6 @@ final class Claims {
     return newest.gaps(Interval.ALL);
   }
 
-  /** Whether all of {@code gap} was last sent to groups that have answered, and so have lost it. */
-  boolean wasLostOnArrival(Interval gap) {
-    return forwards.gaps(gap).isEmpty()
-        && forwards.routes(gap).stream().allMatch(sent -> groups.containsKey(sent.group()));
-  }
-
   /** Gives every unowned position to the group that still has its records, or else to an heir. */
   List<Send> adoptions(int heir) {
     long generation =

@@ -98,7 +98,7 @@ final class PlacementLeader {
                 over
                     ? completedFuture(false)
                     : replica.submit(decision).thenApply(Outcome.Applied.class::isInstance));
-    this.reconciler = new Reconciler(this, loop.clock(), initialNodes);
+    this.reconciler = new Reconciler(this, loop.clock());
     this.probes = new NodeProbes(network, loop, reports);
     this.brake = new TransferBrake(loop.clock());
     this.ticker = loop.every(TICK, this::tick);

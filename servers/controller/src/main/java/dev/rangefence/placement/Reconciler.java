@@ -32,7 +32,8 @@ import java.util.concurrent.CompletableFuture;
  * empty, and so nothing is served, until every position has exactly one owner.
  *
  * <p>It changes nothing while a group that it has not heard may know better, and gives up no
- * position without an operator's word.
+ * position without an operator's word that the missing disks are gone. No report can show that: an
+ * empty plan does not know which nodes and groups there were.
  */
 final class Reconciler {
   private static final Logger LOG = System.getLogger(Reconciler.class.getName());
@@ -47,23 +48,21 @@ final class Reconciler {
   private final Clock clock;
   private final NodeReports reports;
   private final Plan plan;
-  private final int initialNodes;
   private final List<String> changes = new ArrayList<>();
   private final Map<Integer, Set<String>> votersOfLeaderless = new TreeMap<>();
   private List<Interval> unowned = List.of();
   private List<String> doubts = List.of();
   private List<Interval> givenUp = List.of();
   private Set<Integer> answering = Set.of();
-  private boolean despiteDoubts;
+  private List<String> waived = List.of();
   private long allowedNanos;
   private boolean looking;
 
-  Reconciler(PlacementLeader leader, Clock clock, int initialNodes) {
+  Reconciler(PlacementLeader leader, Clock clock) {
     this.clock = clock;
     this.leader = leader;
     this.reports = leader.reports;
     this.plan = reports.plan;
-    this.initialNodes = initialNodes;
   }
 
   Reconciliation state() {
@@ -73,13 +72,13 @@ final class Reconciler {
   }
 
   /**
-   * Takes an operator's word. It holds only for these positions, and only until a group returns or
-   * falls silent, or the operator's command ends.
+   * Takes an operator's word. It holds only for these positions, and only until a group or a node
+   * returns or falls silent, or the operator's command ends.
    */
   void allow(List<Interval> positions, boolean evenInDoubt) {
-    if (!positions.isEmpty() || evenInDoubt) {
+    if (evenInDoubt) {
       givenUp = positions;
-      despiteDoubts = evenInDoubt;
+      waived = doubts;
       allowedNanos = clock.nanos();
     }
   }
@@ -93,14 +92,9 @@ final class Reconciler {
   }
 
   Optional<String> trouble() {
-    if (!state().isStuck()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        doubts.isEmpty()
-            ? "no storage group has %s: 'rangefence recover' asks whether to go on without them"
-                .formatted(Reconciliation.describe(unowned))
-            : "the recovery waits: " + doubts.getFirst());
+    return state().isStuck()
+        ? Optional.of("the recovery waits: " + doubts.getFirst())
+        : Optional.empty();
   }
 
   /** Call it only while the plan has every group that has a leader. */
@@ -135,7 +129,7 @@ final class Reconciler {
         || clock.nanos() - allowedNanos > WORD_LASTS.toNanos()) {
       answering = Set.copyOf(answers.keySet());
       givenUp = List.of();
-      despiteDoubts = false;
+      waived = List.of();
     }
     Claims claims = new Claims(answers);
     Map<Integer, List<String>> unheard = reports.holders();
@@ -143,8 +137,8 @@ final class Reconciler {
     votersOfLeaderless.keySet().retainAll(unheard.keySet());
     unheard.forEach(this::askForVoters);
     unowned = claims.isMoving() ? List.of() : claims.unowned();
-    doubts = doubtsOf(claims, unheard);
-    if (claims.isMoving() || (!doubts.isEmpty() && !despiteDoubts)) {
+    doubts = doubtsOf(unheard);
+    if (claims.isMoving() || !waived.containsAll(doubts)) {
       return completedFuture(null);
     }
     List<Send> cleanUp = claims.cleanUp();
@@ -169,27 +163,23 @@ final class Reconciler {
     }
   }
 
-  private List<String> doubtsOf(Claims claims, Map<Integer, List<String>> unheard) {
+  private List<String> doubtsOf(Map<Integer, List<String>> unheard) {
     List<String> found = new ArrayList<>();
-    boolean groupIsLost = false;
     for (Map.Entry<Integer, List<String>> group : unheard.entrySet()) {
       List<String> withData =
           group.getValue().stream().filter(node -> !reports.isBlank(node, group.getKey())).toList();
-      groupIsLost |= withData.isEmpty() && group.getValue().size() >= GroupPlan.COPIES;
       if (!withData.isEmpty()) {
         found.add(
             "storage group %d has files on %s but no leader: see their health"
                 .formatted(group.getKey(), String.join(", ", withData)));
       }
     }
-    boolean everyNodeReports =
-        plan.nodes.size() >= initialNodes
-            && plan.nodes.keySet().stream().allMatch(reports::isReporting);
-    if (!(groupIsLost && everyNodeReports)
-        && !unowned.stream().allMatch(claims::wasLostOnArrival)) {
+    if (!unowned.isEmpty()) {
       found.add(
-          "%s may be on storage nodes that do not report: start them"
-              .formatted(Reconciliation.describe(unowned)));
+          "the %d storage nodes that report lack %s, which may be on nodes that do not report: start them"
+              .formatted(
+                  plan.nodes.keySet().stream().filter(reports::isReporting).count(),
+                  Reconciliation.describe(unowned)));
     }
     return found;
   }
@@ -212,7 +202,7 @@ final class Reconciler {
   /** A group that had no say may return with later generations, and must not take anything back. */
   private CompletableFuture<Void> finish(List<TabletRoute> routes, Set<Integer> heard) {
     int highest = reports.holders().keySet().stream().reduce(plan.nextGroup() - 1, Math::max);
-    int next = highest + 1 + (despiteDoubts ? SKIPPED_GROUP_IDS : 0);
+    int next = highest + 1 + (waived.isEmpty() ? 0 : SKIPPED_GROUP_IDS);
     return leader
         .decide(new Decision.KeepOnly(List.copyOf(heard), next))
         .thenCompose(_ -> leader.decide(new Decision.Learn(routes)));

@@ -116,9 +116,10 @@ final class LostDisksStoriesTest {
 
     goOnFrom(Map.of(other, before));
 
-    assertThat(look())
-        .isEqualTo(new Reconciliation(false, List.of(tablet.bounds()), List.of(), List.of()));
+    assertThat(look().unowned()).containsExactly(tablet.bounds());
     giveUp(false);
+    assertThat(look().changes()).as("it may have moved on, to nodes that are down").isEmpty();
+    giveUp(true);
     assertWholeWithout(List.of(tablet.bounds()));
   }
 
@@ -129,7 +130,7 @@ final class LostDisksStoriesTest {
     moveAndWrite();
 
     goOnFrom(Map.of(other, before, tablet.group(), handedOver));
-    giveUp(false);
+    giveUp(true);
 
     assertWholeWithout(List.of());
   }
@@ -145,7 +146,7 @@ final class LostDisksStoriesTest {
     moveAndWrite();
 
     goOnFrom(Map.of(other, opened, tablet.group(), handedOver));
-    world.await(storage.admin.reconcile(look().unowned(), false));
+    world.await(storage.admin.reconcile(look().unowned(), true));
 
     assertWholeWithout(List.of());
   }
@@ -160,6 +161,38 @@ final class LostDisksStoriesTest {
     assertThat(look().done()).isFalse();
 
     down.forEach(storage::start);
+    assertWholeWithout(List.of());
+  }
+
+  /** The cluster has grown, so the nodes that report are as many as it began with. */
+  @Test
+  void norBesideAGroupThatHasLostAllItsDisks() {
+    List<String> down = membersOf(tablet.group());
+    storage.initialNodes = NODES.size() - down.size();
+    membersOf(other).forEach(node -> storage.raft.addBlankReplica(node, Group.nameOf(99)));
+    restartWithout(down, Map.of());
+
+    giveUp(false);
+
+    assertThat(look().changes()).isEmpty();
+    assertThat(look().doubts()).anyMatch(doubt -> doubt.contains("the 3 storage nodes that report"));
+  }
+
+  @Test
+  void aWordLapsesWhenAnotherNodeReports() {
+    List<String> down = membersOf(tablet.group());
+    restartWithout(down, Map.of());
+    List<Interval> unowned = look().unowned();
+    world.wires().holdAt("controller-*", "storage-*", NodeMessage.GetHoldings.class::isInstance);
+    world.runFor(Duration.ofMillis(300));
+    world.await(storage.admin.reconcile(unowned, true));
+    storage.start(down.getFirst());
+    world.runFor(Duration.ofSeconds(1));
+
+    world.wires().heal();
+    world.runFor(Duration.ofSeconds(5));
+    down.subList(1, down.size()).forEach(storage::start);
+
     assertWholeWithout(List.of());
   }
 

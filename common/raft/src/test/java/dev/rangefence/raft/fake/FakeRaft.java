@@ -72,6 +72,11 @@ public final class FakeRaft {
     node.storedGroups().forEach(node::destroy);
   }
 
+  /** Gives a node an empty replica, as a wiped node opens for a group that it was part of. */
+  public void addBlankReplica(String name, String group) {
+    nodes.get(name).stored.add(group);
+  }
+
   /** Cuts a node off from its peers. Where it leads, it goes on believing so for a while. */
   public void isolate(String name) {
     isolated.add(name);
