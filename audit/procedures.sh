@@ -229,6 +229,7 @@ give_up_disks() {
   expect_exit 0 answers storage-2 503
   crash "${nodes[@]}"
   erase controller-{4,5,6}
+  "$launcher" relabel --yes "$work"/cluster/storage-{2,3,4}/data >>"$record/commands.log" || fail "relabel failed"
   launch "${nodes[@]}"
   expect_exit 0 answers controller-4 503 "rangefence recover"
   must recover --yes

@@ -1,45 +1,53 @@
 /*
  * A group goes on from an old copy of a disk after its witnesses were made to forget, and disks of
- * the history that was given up then return: rule G9 of docs/protocol.md, on the choice of a term.
+ * the history that was given up then return: rule G16 of docs/protocol.md.
  *
- * Each history is the term of its last entry. A claim takes a tick at least, and leaps by one. Disks
- * are let in if their log reaches what the witnesses remember, which admission.pml covers.
+ * Each history is a cluster id and the term of its last entry. A claim leaps by one or two. A disk is
+ * let in if it has the cluster's id (I1) and its log reaches what the witnesses remember, which
+ * admission.pml covers. No clock takes part.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
-#define TICKS 8
+#define TERMS 8
+#define IDS 4
 
-byte now = 1;
-byte term = 1;                /* of the history that runs */
-byte copy = 1;                /* of a copy of some history's disk */
-byte givenUp;                 /* the highest of any history that was given up */
+byte id = 1, term = 1;        /* of the history that runs */
+byte drawn = 1;               /* the ids that exist: a random one is new */
+byte copyId = 1, copy = 1;    /* a copy of some history's disk */
+byte lostId, lost;            /* a disk of any history that was given up */
 byte acknowledged = 1;        /* the witnesses' memory */
 
 inline claim() {
-  now++;
-#ifndef BUG_TERM_ONLY_FROM_DISKS
-  term = (term > now -> term : now);
-#endif
-  term++;
+  if
+  :: term = term + 1
+  :: term = term + 2
+  fi;
   acknowledged = term
 }
 
 active proctype group() {
 end:
   do
-  :: atomic { now < TICKS -> now++ }
-  :: atomic { now < TICKS -> claim() }
-  :: copy = term
+  :: atomic { term < TERMS -> claim() }
+  :: atomic { copyId = id; copy = term }
   :: atomic {
-       now < TICKS ->
-       givenUp = (givenUp > term -> givenUp : term);
-       term = copy;
-#ifdef BUG_CLOCK_SET_BACK
-       now = 1;
+       drawn < IDS && copy < TERMS ->
+       if
+       :: lostId = id; lost = term
+       :: skip                /* an earlier one is kept in mind */
+       fi;
+       drawn++;
+#if defined(BUG_ID_KEPT)
+       id = copyId;
+#elif defined(BUG_ID_COUNTED_UP)
+       id = copyId + 1;       /* two recoveries from one copy then share an id */
+#else
+       id = drawn;
 #endif
+       term = copy;
        claim()
      }
-  :: assert(givenUp < acknowledged)
+  :: assert(lostId != id || lost < acknowledged)
   od
 }

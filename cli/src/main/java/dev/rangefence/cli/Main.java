@@ -10,6 +10,7 @@ import dev.rangefence.cli.admin.LocateCommand;
 import dev.rangefence.cli.admin.MoveCommand;
 import dev.rangefence.cli.admin.RangeCommand;
 import dev.rangefence.cli.admin.RecoverCommand;
+import dev.rangefence.cli.admin.RelabelCommand;
 import dev.rangefence.cli.admin.SharderCommand;
 import dev.rangefence.cli.admin.StatusCommand;
 import dev.rangefence.cli.admin.TabletCommand;
@@ -63,6 +64,7 @@ public final class Main {
           AcceptLossCommand.class,
           UndrainCommand.class,
           RecoverCommand.class,
+          RelabelCommand.class,
           ChurnCommand.class,
           RangeCommand.class,
           SharderCommand.class,

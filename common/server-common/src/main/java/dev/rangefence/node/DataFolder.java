@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,6 +56,17 @@ public final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       throw new StartupException("cannot use the data folder " + folder + ": " + e, e);
     }
+  }
+
+  /** Claims the folder of a storage node that is down, for a tool. It creates nothing. */
+  public static DataFolder claimOfStorageNode(Path folder) {
+    Map<String, ConfigFile.Setting> found = readLabel(folder);
+    ConfigFile.Setting cluster = found.get("cluster");
+    ConfigFile.Setting name = found.get("name");
+    if (cluster == null || name == null) {
+      throw new IllegalArgumentException(folder + " is not the data folder of a node");
+    }
+    return claim(folder, new Identity(cluster.value(), name.value(), Role.STORAGE));
   }
 
   private static void requireOursOrEmpty(Path folder) throws IOException {
@@ -116,7 +128,8 @@ public final class DataFolder implements AutoCloseable {
     affiliation.keepOn(this::store, cluster);
   }
 
-  private void store(ClusterId id) {
+  /** Replaces the id. Only an operator may do that to a folder that has one (G16). */
+  public void store(ClusterId id) {
     label.put(CLUSTER_ID, id.toString());
     try {
       ConfigFile.write(folder.resolve(LABEL), label);

@@ -116,7 +116,9 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
             .toList();
     boolean used = !ids.isEmpty() || heard.values().stream().anyMatch(Heard::hasReplicas);
     if (ids.size() > 1) {
-      return unclear("storage nodes of several clusters report here: " + ids);
+      return unclear(
+          "storage nodes of several clusters report here: %s. Stop those of all but one"
+              .formatted(ids));
     } else if (!used && heard.size() < initialNodes) {
       return unclear(
           "waiting for storage nodes: " + heard.size() + " of " + initialNodes + " have reported");
