@@ -17,6 +17,7 @@ Consent also covered doubts that arose after it. A node that came up with a miss
 
 Emptied controllers cannot know which nodes there were, so no report makes a loss certain. Both rules are deleted. Positions are given up only with `--without-missing`, which is the operator's statement that the disks are gone.
 The refusal says how many nodes report, which an operator can check. Consent holds only for the doubts that stood when it was given, and that count is part of them, so any node's first report ends it.
+For the same reason, every rebuilt directory now skips a thousand group ids, and not only one that gave something up.
 
 Keeping the list of nodes in storage was the other option. A group that went back has an old list, so it would still be a guess.
 

@@ -23,13 +23,11 @@ final class Claims {
   /** Puts a tablet that starts afresh above every copy on disks that have not been heard. */
   private static final long GENERATION_LEAP = 1L << 32;
 
-  private final Map<Integer, Holdings> groups;
   private final List<Holding> all;
   private final IntervalMap<Holding> newest = new IntervalMap<>();
   private final Directory forwards = new Directory();
 
   Claims(Map<Integer, Holdings> groups) {
-    this.groups = groups;
     this.all = groups.values().stream().flatMap(group -> group.tablets().stream()).toList();
     groups.values().forEach(group -> group.forwards().forEach(forwards::learn));
     for (Holding copy : all) {

@@ -38,7 +38,7 @@ import java.util.concurrent.CompletableFuture;
 final class Reconciler {
   private static final Logger LOG = System.getLogger(Reconciler.class.getName());
 
-  /** Groups that were given up unheard may return, so their ids must not be used again. */
+  /** Groups that were never heard may return, so their ids must not be used again. */
   private static final int SKIPPED_GROUP_IDS = 1000;
 
   /** A command repeats its word several times a second for as long as it runs. */
@@ -202,7 +202,7 @@ final class Reconciler {
   /** A group that had no say may return with later generations, and must not take anything back. */
   private CompletableFuture<Void> finish(List<TabletRoute> routes, Set<Integer> heard) {
     int highest = reports.holders().keySet().stream().reduce(plan.nextGroup() - 1, Math::max);
-    int next = highest + 1 + (waived.isEmpty() ? 0 : SKIPPED_GROUP_IDS);
+    int next = highest + 1 + SKIPPED_GROUP_IDS;
     return leader
         .decide(new Decision.KeepOnly(List.copyOf(heard), next))
         .thenCompose(_ -> leader.decide(new Decision.Learn(routes)));

@@ -175,7 +175,8 @@ final class LostDisksStoriesTest {
     giveUp(false);
 
     assertThat(look().changes()).isEmpty();
-    assertThat(look().doubts()).anyMatch(doubt -> doubt.contains("the 3 storage nodes that report"));
+    assertThat(look().doubts())
+        .anyMatch(doubt -> doubt.contains("the 3 storage nodes that report"));
   }
 
   @Test
