@@ -18,18 +18,26 @@ Release 0.3.2 [took terms from the wall clock](bug-a-history-that-was-given-up-o
 `rangefence relabel` does it on stopped nodes. It checks every folder before it changes one, and refuses the id that the folders have.
 If a machine is missed, or gets an id of its own, the controllers name both ids and recover nothing.
 
-`Boot.termAt` is gone. Terms of 19 digits stay valid, since a claim leaps from the highest term that it knows.
+## Deleting the clock's term was a mistake
+
+We first deleted `Boot.termAt`, since step 3 no longer needs it, and noted that an operator who skips `relabel` would be less protected. A model that tested the change showed worse on real processes.
+It put every machine back to one snapshot. The cluster simply worked, so nothing asked for any command. 24 grants were revoked, two storage nodes then started on disks of the abandoned time, and all 24 read as granted. Release 0.3.2 refused those disks.
+
+Such a rollback is outside the promises, but the writes made after it were safe before. So the term is back. It can only keep a disk out, and no procedure rests on it.
+
+An exact cure for that case exists, and was not built. Witnesses ask whether a log *reaches* the acknowledged position. They could ask whether it *contains* it, since terms leap at random and so name their history.
+Each replica would have to keep its terms' first indexes past snapshots and report them, which changes a stored format and the admission protocol.
 
 ## Tests
 
-`LostDisksIT` follows the manual on real processes, revokes a grant, and puts two lost disks back. With the new id not written, the key reads `granted` again.
-The stories of `AdmissionTest` in which the witnesses forgot rested on the clock. Three remain for step 2, where the witnesses remember. The others went, since such disks now never reach admission.
+`LostDisksIT` follows the manual on real processes, revokes a grant, and puts two lost disks back. With no term from the clock and the new id not written, the key read `granted` again. With the id, it passed without that term too.
+`given-up.pml` shows the id without any clock, and the clock in a rollback without an id.
 
 ## Cost, and what is left
 
 Step 3 has one more command for each machine. Backups need a new folder. An earlier copy of a folder no longer catches up by itself after step 3, and must be emptied.
 
-An operator who empties the controllers over rolled-back or lost disks and skips `relabel` has less protection than a right clock gave. The cluster cannot notice: nothing in it remembers the lost writes. So "Lost controllers" now sends that case to step 3.
+A cluster that goes back as a whole and is not relabelled still depends on the clock if its abandoned disks return. It cannot notice the rollback, so the manual sends that case to step 3.
 
 We looked at whether this also lets clients follow [a new cluster whose clocks are behind](bug-a-successor-with-slow-clocks-is-not-followed.md). It does not. There the ids differ already, and the question is whether the other cluster is a successor or a stranger.
 Empty nodes do not know whom they replace. That stays an outage which a restart ends.

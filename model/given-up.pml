@@ -6,6 +6,9 @@
  * let in if it has the cluster's id (I1) and its log reaches what the witnesses remember, which
  * admission.pml covers. No clock takes part.
  *
+ * With ROLLBACK the cluster goes back with no operator, and so keeps its id. That is outside the
+ * promises, and only a wall clock that is right keeps the abandoned history behind (G9).
+ *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
@@ -18,7 +21,13 @@ byte copyId = 1, copy = 1;    /* a copy of some history's disk */
 byte lostId, lost;            /* a disk of any history that was given up */
 byte acknowledged = 1;        /* the witnesses' memory */
 
+byte wall = 1;
+
 inline claim() {
+#if defined(ROLLBACK) && !defined(BUG_TERM_ONLY_FROM_DISKS)
+  wall = wall + 2;              /* it rises faster than terms do */
+  term = (term > wall -> term : wall);
+#endif
   if
   :: term = term + 1
   :: term = term + 2
@@ -38,7 +47,7 @@ end:
        :: skip                /* an earlier one is kept in mind */
        fi;
        drawn++;
-#if defined(BUG_ID_KEPT)
+#if defined(BUG_ID_KEPT) || defined(ROLLBACK)
        id = copyId;
 #elif defined(BUG_ID_COUNTED_UP)
        id = copyId + 1;       /* two recoveries from one copy then share an id */

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * of Paxos. The witnesses promise to refuse earlier terms, in which a predecessor and the absent
  * voters may go on, and say how far the log was acknowledged. Then a majority stores the boot,
  * enters the term and reports its logs. The floor is the furthest of all these. Boot numbers leap
- * so far that no forgotten vote can be in the claimed term or a later one.
+ * so far that no forgotten vote can be in the claimed term or a later one. A claim also passes the
+ * wall clock's term, so that a history which was abandoned with no new id (G16) stays behind it.
  *
  * <p>The times here only decide what is tried next.
  */
@@ -255,8 +256,9 @@ final class Applicant {
     if (roster.lineage() == 0) {
       roster.found(loop.random());
     }
+    long forgotten = occasion == Occasion.FOUNDING ? 0 : Boot.termAt(loop.clock().wallMillis());
     boot(
-        Math.max(roll.highestTerm(), answer.promisedTerm()),
+        Math.max(forgotten, Math.max(roll.highestTerm(), answer.promisedTerm())),
         () -> {
           claimedTerm = roster.ownNumber();
           stored(replica.raiseTerm(claimedTerm), () -> seekPromise(roll, occasion));

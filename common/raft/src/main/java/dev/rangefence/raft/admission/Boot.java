@@ -13,6 +13,17 @@ public record Boot(String name, long number) {
   /** Elections raise a term by less than this while a replica is not looking. */
   private static final long SMALLEST_LEAP = 1000;
 
+  /** A clock that is later than this, in the year 2106, still leaves room for 2^31 leaps. */
+  private static final long LAST_SECOND = 1L << 32;
+
+  /**
+   * A term above those of every earlier history of the group, also one that no disk or witness
+   * remembers. It rises by a leap each second, which is faster than a group's own terms do.
+   */
+  static long termAt(long wallMillis) {
+    return Math.clamp(wallMillis / 1000, 0, LAST_SECOND) * LEAP;
+  }
+
   static long leapFrom(long highest, RandomGenerator random) {
     return Math.addExact(highest, random.nextLong(LEAP, 2 * LEAP));
   }

@@ -302,34 +302,43 @@ class AdmissionTest {
   }
 
   @Test
-  void twoDisksFromBeforeASecondFoundingDoNotOutvoteIt() {
-    List<Disk> lost = goOnFromTheLastDisk();
-    for (int i = 0; i < 2; i++) {
-      node(i).disk = lost.get(i);
-      node(i).start();
-    }
-    world.runFor(Duration.ofSeconds(10));
+  void twoDisksOfAHistoryThatWasGivenUpDoNotOutvoteItsSuccessor() {
+    assertTwoDisksThatWereGivenUpWait(Duration.ofMinutes(1));
+  }
 
-    assertThat(followers()).as("the followers").containsExactly(node(2));
-    assertThat(node(0).admission.obstacle()).contains("was acknowledged");
+  @Test
+  @ExpectedToFail("without a new id (G16), only the wall clock orders a forgotten history")
+  void norIfTheWallClockWasSetBackBetweenThem() {
+    assertTwoDisksThatWereGivenUpWait(Duration.ofHours(-1));
+  }
+
+  @Test
+  void norIfTheDisksThatWereLeftKeptTheirRosters() {
+    found(3);
+    List<Disk> copies = disks();
+    List<Disk> givenUp = goOnAndGiveUp(Duration.ofMinutes(1));
+    restartOn(copies);
+    node(2).lead();
+
+    assertThat(givenUp).allMatch(disk -> !disk.last().reaches(acknowledged));
   }
 
   @Test
   void norIsOneOfThemTheLongestLogOnceTheRostersAreDeleted() {
-    Disk lost = goOnFromTheLastDisk().getFirst();
-    node(0).disk = lost;
+    Disk givenUp = goOnFromACopy(Duration.ofMinutes(1)).getFirst();
+    node(0).disk = givenUp;
     node(1).wipe();
     restartOn(nodes.stream().map(AdmissionTest::withoutRoster).toList());
 
     assertThat(node(2).admission.mayStand()).isTrue();
-    assertThat(nodes).noneMatch(node -> node.admission.mayVoteFor(lost.last()));
+    assertThat(nodes).noneMatch(node -> node.admission.mayVoteFor(givenUp.last()));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {-1, 1})
   void oneOfThemYieldsWhicheverLineageIsHigher(int distance) {
-    Disk lost = goOnFromTheLastDisk().getFirst();
-    Roster.Image old = lost.roster();
+    Disk givenUp = goOnFromACopy(Duration.ofMinutes(1)).getFirst();
+    Roster.Image old = givenUp.roster();
     Roster.Image cousin =
         new Roster.Image(
             old.node(),
@@ -339,34 +348,44 @@ class AdmissionTest {
             old.boots(),
             old.founders(),
             old.peers());
-    node(0).disk = new Disk(cousin, lost.term(), lost.last());
+    node(0).disk = new Disk(cousin, givenUp.term(), givenUp.last());
     node(0).start();
     settle();
 
     assertThat(node(0).startedOverIn).isEqualTo(node(2).roster.lineage());
   }
 
-  /** Release 0.3.2 took terms from the wall clock: the seconds since 1970, times 2^30. */
-  @Test
-  void aGroupGoesOnAboveATermOfNineteenDigits() {
-    long stored = 1_800_000_000L << 30;
-    found(3);
-    restartOn(disks().stream().map(disk -> new Disk(disk.roster(), stored, disk.last())).toList());
+  private void assertTwoDisksThatWereGivenUpWait(Duration wallStep) {
+    List<Disk> givenUp = goOnFromACopy(wallStep);
+    for (int i = 0; i < 2; i++) {
+      node(i).disk = givenUp.get(i);
+      node(i).start();
+    }
+    world.runFor(Duration.ofSeconds(10));
 
-    assertThat(followers()).hasSize(3);
-    assertThat(disks()).allMatch(disk -> disk.term() > stored);
+    assertThat(followers()).as("the followers").containsExactly(node(2));
+    assertThat(node(0).admission.obstacle()).contains("was acknowledged");
   }
 
-  /** Power cuts raise the group's term. Then step 2 of "Lost disks". Returns the lost disks. */
-  private List<Disk> goOnFromTheLastDisk() {
+  /** Goes on from an old copy, with forgetful witnesses and no new id. Returns the lost disks. */
+  private List<Disk> goOnFromACopy(Duration wallStep) {
     found(3);
+    Disk copy = node(2).disk;
+    List<Disk> givenUp = goOnAndGiveUp(wallStep);
+    foundAgainFrom(copy);
+    return givenUp;
+  }
+
+  /** Power cuts raise the group's term, and then the witnesses forget it. Returns its disks. */
+  private List<Disk> goOnAndGiveUp(Duration wallStep) {
     for (int cuts = 0; cuts < 3; cuts++) {
       restartOn(disks());
       node(0).lead();
     }
-    List<Disk> lost = disks();
-    foundAgainFrom(node(2).disk);
-    return lost;
+    acknowledged = LogPosition.START;
+    promisedTerm = 0;
+    process.clock().stepWall(wallStep);
+    return disks();
   }
 
   private List<Disk> disks() {
