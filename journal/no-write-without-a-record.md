@@ -49,6 +49,8 @@ Faults at random moments seldom meet the few milliseconds that matter, so half o
 
 Both required that no write fails without controllers. On PostgreSQL they now require that none is acknowledged. The scenario also requires that none is left unknown after the first second,
 and that no read of an unwritten key fails. It adds an outage with no write in flight, in which the former limits hold for reads: none fails, and the share of hits stays within a tenth.
+With writes in flight, each server must keep a quarter of its hits a second, which catches one whose cache is off. We first guessed a half. The first run passed with 57% and 50%, and showed why that is no limit:
+even with no write in flight a server kept only 68%, since refused writes recall no leases and are not read back.
 
 ## Cost
 

@@ -168,11 +168,12 @@ final class ControllerOutage implements Scenario {
       expectNoFailure(run, what + "no read fails", since(run, startNanos).reads());
     }
     // A key whose write waits for its record is no hit, and each retry counts as another miss.
+    // A sound server loses a third of its hits with the writes, and more with such keys.
     boolean allKeysHit = onDatabase == null || atRest;
     double slowest = hits.lowestRatioTo(before);
     run.expect(
         what + "hits and read leases go on",
-        (allKeysHit ? hits.share() >= 0.9 * before.share() : slowest >= 0.5) && grants > 0,
+        (allKeysHit ? hits.share() >= 0.9 * before.share() : slowest >= 0.25) && grants > 0,
         "%.0f%% hits, against %.0f%% before; each server has %.0f%% of its rate or more; %d leases"
             .formatted(100 * hits.share(), 100 * before.share(), 100 * slowest, grants));
   }
