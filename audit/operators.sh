@@ -187,7 +187,7 @@ restore_backup() {
   must cluster down
   rm -rf "$work"/cluster/*/data
   mv "$work/cluster" "$work/first-cluster"
-  must cluster up --port "$port"
+  must cluster up --closed --port "$port"
   must restore "$record/backups"
   must export "$record/restored.jsonl"
   expect_exit 3 quietly restore "$record/backups"

@@ -184,9 +184,6 @@ restore_replicated_cluster() {
   launch "${nodes[@]}"
   await_nodes controller-{4,5,6}
   expect_exit 3 quietly get probe:0
-  must create
-  await_nodes "${nodes[@]}" cache-{1,2,3} gateway-1
-  expect_exit 1 quietly get probe:0 --timeout 30s
 
   file=$(find "$record/backups" -name '*.values' -size +1 -print -quit)
   cp "$file" "$work/sound"
@@ -196,13 +193,17 @@ restore_replicated_cluster() {
 
   "$launcher" restore "$record/backups" "${target[@]}" >>"$record/commands.log" 2>&1 &
   local restore=$!
-  until [[ $(rf export - 2>/dev/null | head -n 3 | wc -l) == 3 ]]; do
+  until [[ $(rf get probe:0 2>&1) == *"is closed"* ]]; do
     kill -0 "$restore" || break
   done
   kill -KILL "$restore" || say "the restore was too quick to be killed"
   crash cache-1
   wait "$restore" 2>/dev/null || true
-  must restore "$record/backups" --resume
+  if [[ $(rf status 2>&1) == *"is closed"* ]]; then
+    expect_exit 3 quietly get probe:0
+    must restore "$record/backups"
+  fi
+  await_nodes "${nodes[@]}" cache-{2,3} gateway-1
   revive cache-1
   give_up_disks
   must export "$record/restored.jsonl"

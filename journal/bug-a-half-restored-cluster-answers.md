@@ -1,5 +1,7 @@
 # A cluster that was half restored answered "absent"
 
+**Outdated.** No live cluster is closed any more: see [a cluster opens once](a-cluster-opens-once.md).
+
 Found by a model that listed the manual's caveats. While `restore` ran, or after it had stopped, an application could read a grant without the denial that goes with it.
 
 **Cause.** `restore` was just another client, and the cluster knew nothing of it.

@@ -1,5 +1,7 @@
 # A restore succeeds although its writes were lost
 
+**Outdated.** A loss during the last reading is now noticed: see [a cluster opens once](a-cluster-opens-once.md).
+
 Found by a model that tested the operator's tools. PostgreSQL failed over to a lagging standby during a restore, and the operator ran `accept-loss`. The restore went on, exited with 0 and opened the cluster, with over 2,000 of 30,000 keys missing.
 
 **Cause.** It trusted its acknowledgements, which an accepted loss takes back. It looked at the cluster only after a conflict, and then only for foreign values.

@@ -1,5 +1,7 @@
 # A user's key passes for a gateway's mark
 
+**Since then,** writes under a tag of a mark's exact form are refused, so no user's key can be left out. A cache server still takes them from a loader, and from a gateway, since those of 0.3.2 write marks during an upgrade.
+
 Found by a model that tested the release. `put` took a key such as `{rangefence-gateway:eu-1}grants`, and scans, exports and backups then left it out in silence.
 A backup of 0.3.0 that held such a key could not be restored either, since `restore` reads its keys back through a scan.
 

@@ -1,5 +1,7 @@
 # An import that was run again undid a revocation
 
+**Outdated.** An import with no flag now loads only a closed cluster: see [a cluster opens once](a-cluster-opens-once.md).
+
 Found by a model that listed the manual's caveats. After a failed import the manual said to run it again, which wrote the file's grants over whatever had been revoked since.
 
 **Fix.** An import that has not been told what to do with existing keys reads them first, and writes nothing if one has a value. An empty cluster spares that check.

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Versioned;
@@ -293,31 +292,6 @@ final class LinkedModeIT {
     } finally {
       services.forEach(Process::destroy);
       services.forEach(service -> service.onExit().join());
-    }
-  }
-
-  @Test
-  void itsOwnHitsStopWhileARestoreIsUnfinished() throws Exception {
-    Key key = Key.of("half restored");
-    try (LinkedCache app =
-        LinkedCache.builder("late", "127.0.0.1:" + ports.port(10))
-            .client(options -> options.copies(Copies.NONE))
-            .join(seed())) {
-      give(key, "late");
-      app.put(key, Bytes.utf8("v"));
-      long hits = app.serverStats().count(Count.HITS);
-      assertThat(
-              Waiting.until(
-                  PATIENCE,
-                  () -> app.get(key).found() && app.serverStats().count(Count.HITS) > hits))
-          .isTrue();
-      cluster.admin().setRestoring(true).join();
-      try {
-        assertThatThrownBy(() -> app.get(key)).hasMessageContaining("part of a backup");
-      } finally {
-        cluster.admin().setRestoring(false).join();
-      }
-      assertThat(app.get(key).found()).isTrue();
     }
   }
 

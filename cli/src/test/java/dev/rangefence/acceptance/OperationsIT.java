@@ -114,8 +114,11 @@ class OperationsIT {
                 .collect(joining())
             + "{\"key_base64\": \"YnVsazr/\", \"value_base64\": \"AP8=\"}\n"
             + "{\"key\": \"bulk:é\", \"value\": \"\"}\n";
-    assertThat(cli.ok("import", Files.writeString(folder.resolve("in.jsonl"), lines)).err())
-        .contains("imported 2,002 of 3,002 keys");
+    assertThat(
+            cli.ok("import", "--if-absent", Files.writeString(folder.resolve("in.jsonl"), lines))
+                .err())
+        .contains("imported 2,002 of 3,002 keys")
+        .containsPattern("confirmed 2,002 keys.*\\n$");
     cli.reading("{\"key\": \"bulk:7\", \"value\": \"late\"}".getBytes(UTF_8))
         .ok("import", "--if-absent");
 

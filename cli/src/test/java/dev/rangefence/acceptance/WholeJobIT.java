@@ -4,13 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.cli.common.RestoreMarks;
-import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import java.io.IOException;
 import java.io.Writer;
@@ -112,12 +109,12 @@ class WholeJobIT {
   void anImportThatIsRunAgainUndoesNoRevocation() throws IOException {
     String lines = line("ada", "editor") + line("bob", "editor");
     Path file = Files.writeString(folder.resolve("grants"), lines);
-    real.ok("import", file);
+    real.ok("import", "--if-absent", file);
     real.ok("delete", "ada");
     real.ok("put", "bob", "revoked");
 
-    real.run("import", file).fails(3, "line 2", "--overwrite", "Nothing was written");
-    real.reading(lines.getBytes(UTF_8)).run("import").fails(3, "line 2");
+    real.run("import", file).fails(3, "is open", "--overwrite", "Nothing was written");
+    real.reading(lines.getBytes(UTF_8)).run("import").fails(3, "is open");
     real.run("get", "ada").exits(1);
     assertThat(real.ok("get", "bob").out()).isEqualTo("revoked");
   }
@@ -128,7 +125,7 @@ class WholeJobIT {
     real.reading(cut.getBytes(UTF_8)).run("batch", "--put-lines", "-").fails(2, "cut short");
     real.run("get", "{t}1").exits(1);
     real.run("import").fails(2, "empty", "--partial");
-    real.ok("import", "--partial");
+    real.ok("import", "--if-absent", "--partial");
   }
 
   @Test
@@ -143,30 +140,6 @@ class WholeJobIT {
   }
 
   @Test
-  void aHalfRestoredClusterIsNotBackedUp() {
-    REAL.admin().setRestoring(true).join();
-    try {
-      real.run("backup", folder.resolve("half")).fails(3, "part of a backup");
-    } finally {
-      real.ok("restore", "--abandon");
-    }
-  }
-
-  @Test
-  void norIsOneWhoseRestoreOnlyStorageShowsUntilThatIsAbandoned() {
-    try (RangefenceClient client = REAL.newClient()) {
-      Version overtaken = RestoreMarks.put(client);
-      RestoreMarks.put(client);
-      assertThat(RestoreMarks.deleteUnlessReplaced(client, overtaken)).isFalse();
-
-      real.run("backup", folder.resolve("half")).fails(3, "part of a backup");
-    } finally {
-      real.ok("restore", "--abandon");
-    }
-    real.ok("backup", folder.resolve("half"));
-  }
-
-  @Test
   void aControllerThatWasNoVoterIsNotRemoved() {
     real.run("controllers", "remove", address(REAL, Role.CACHE)).fails(1, "not among");
   }
@@ -176,7 +149,8 @@ class WholeJobIT {
     try (LocalCluster cluster = LocalCluster.temporary(SMALL)) {
       Cli cli = Cli.on(cluster);
       Path backups = folder.resolve("backups");
-      cli.ok("import", Files.write(folder.resolve("none"), cli.ok("export").bytes()));
+      cli.ok(
+          "import", "--if-absent", Files.write(folder.resolve("none"), cli.ok("export").bytes()));
       Process job = cli.builder("import", "--overwrite", "--timeout", "3s").start();
       try (Writer lines = job.outputWriter(UTF_8)) {
         // More than the buffers hold, so that the first line is read.
@@ -191,11 +165,15 @@ class WholeJobIT {
       assertThat(job.onExit().join().exitValue()).isEqualTo(4);
 
       cli.run("backup", backups).fails(3, "another cluster's");
+      cli.run("restore", backups).fails(3, "is open");
+
+      emptyTheNodes(cluster);
       cli.ok("restore", backups);
       cli.ok("backup", backups);
-      cli.run("restore", backups, "--resume").fails(3, "half restored", "--number");
       cli.ok("delete", "early");
       cli.ok("backup", backups);
+
+      emptyTheNodes(cluster);
       cli.run("restore", backups).fails(3, "has no keys", "--number");
       cli.ok("restore", backups, "--number", 2);
       assertThat(cli.ok("get", "early").out()).isEqualTo("v");
@@ -222,6 +200,11 @@ class WholeJobIT {
     } finally {
       processes().forEach(ProcessHandle::destroyForcibly);
     }
+  }
+
+  private static void emptyTheNodes(LocalCluster cluster) {
+    cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
+    cluster.upClosed();
   }
 
   private List<ProcessHandle> processes() {

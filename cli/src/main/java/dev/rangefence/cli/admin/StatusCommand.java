@@ -9,7 +9,7 @@ import dev.rangefence.cluster.NodeState;
 import dev.rangefence.control.admin.AdminMessage.NotCreated;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.ExpiredServer;
-import dev.rangefence.control.admin.Restores;
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
@@ -44,7 +44,7 @@ public final class StatusCommand extends TargetedCommand {
   private @Nullable ClusterStatus control;
   private @Nullable StorageOverview storage;
   private List<ExpiredServer> expired = List.of();
-  private boolean restoring;
+  private boolean closed;
   private final Map<String, List<String>> complaints = new ConcurrentSkipListMap<>();
   private String problem = "no controller is running";
 
@@ -119,8 +119,8 @@ public final class StatusCommand extends TargetedCommand {
   /** Storage's problems, the controllers' zones, and what each node's own health says. */
   private List<String> problemsOf(List<Node> nodes, StorageOverview overview) {
     List<String> problems = new ArrayList<>(overview.problems(Instant.now()));
-    if (restoring) {
-      problems.add(Restores.UNFINISHED);
+    if (closed) {
+      problems.add(Loading.CLOSED);
     }
     StorageOverview.vitalZone(
             nodes.stream()
@@ -151,11 +151,11 @@ public final class StatusCommand extends TargetedCommand {
               .expiredServers()
               .exceptionally(_ -> List.of())
               .join();
-      restoring =
+      closed =
           target
               .admin()
               .withTimeout(Duration.ofSeconds(1))
-              .isRestoring()
+              .isClosed()
               .exceptionally(_ -> false)
               .join();
       storage =

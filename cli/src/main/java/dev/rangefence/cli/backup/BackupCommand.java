@@ -1,12 +1,11 @@
 package dev.rangefence.cli.backup;
 
+import dev.rangefence.cli.common.ClosedCluster;
 import dev.rangefence.cli.common.LostTablets;
-import dev.rangefence.cli.common.RestoreMarks;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
-import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Converters;
@@ -33,7 +32,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "backup", description = "Save every key as of one instant, or what has changed.")
 public final class BackupCommand extends TargetedCommand {
   private static final int MAX_THREADS = 64;
-  private static final Duration ASKING = Duration.ofSeconds(8);
 
   @Parameters(paramLabel = "DIR", description = "The folder of this cluster's backups.")
   private Path path;
@@ -65,13 +63,11 @@ public final class BackupCommand extends TargetedCommand {
       throw new IllegalArgumentException("--speed must be above zero");
     }
     BackupFolder folder = new BackupFolder(path);
+    ClosedCluster.refuse(target.admin());
     if (target.storage().overview().join().groups().isEmpty()) {
       throw new CommandFailure(
           Exit.REFUSED,
           "this cluster has no storage groups. On PostgreSQL, use pg_dump: see backups.md");
-    }
-    if (target.admin().withTimeout(ASKING).isRestoring().join()) {
-      throw new CommandFailure(Exit.REFUSED, Restores.UNFINISHED);
     }
     try (FileChannel _ = folder.lock()) {
       Draft draft = new Draft(folder, target.access().clusterId().orElseThrow());
@@ -127,7 +123,6 @@ public final class BackupCommand extends TargetedCommand {
     Progress progress = new Progress("backed up", 0);
     AtomicInteger done = new AtomicInteger();
     try {
-      RestoreMarks.requireNoneIn(view);
       draft.begin();
       Parts.forEach(
           Math.min(MAX_THREADS, 2 * PacedSource.READS_PER_GROUP * overview.groups().size()),

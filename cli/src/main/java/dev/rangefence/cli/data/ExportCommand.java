@@ -1,14 +1,11 @@
 package dev.rangefence.cli.data;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.rangefence.cli.common.ClosedCluster;
 import dev.rangefence.cli.common.LostTablets;
-import dev.rangefence.cli.common.RestoreMarks;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
 import dev.rangefence.cluster.ClusterAccess;
-import dev.rangefence.control.admin.Restores;
-import dev.rangefence.launcher.CommandFailure;
-import dev.rangefence.launcher.Exit;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.store.backup.ClusterView;
 import dev.rangefence.store.directory.Reconciliation;
@@ -105,29 +102,20 @@ public final class ExportCommand extends TargetedCommand {
   private void export(OutputStream sink) throws IOException {
     StorageOverview overview = StorageOverview.EMPTY;
     if (withoutMissing) {
-      requireNoRestore();
+      ClosedCluster.refuse(target.admin());
       overview = LostTablets.confirm(target.storage());
     }
     if (overview.leaderless().isEmpty()) {
       export(new Scan(target.client(timeout))::next, true, sink);
       return;
     }
-    requireNoRestore(); // One may have begun during the wait.
     ClusterAccess access = target.access();
     ClusterView view = ClusterView.open(access.network(), access.loop(), overview, true).join();
     try {
-      RestoreMarks.requireNoneIn(view);
       export(new ViewScan(view)::next, view.missing().isEmpty(), sink);
       System.err.println("the export lacks " + Reconciliation.describe(view.missing()));
     } finally {
       view.close().join();
-    }
-  }
-
-  /** A view bypasses the cache servers, which would refuse. */
-  private void requireNoRestore() {
-    if (target.admin().isRestoring().join()) {
-      throw new CommandFailure(Exit.REFUSED, Restores.UNFINISHED);
     }
   }
 

@@ -9,6 +9,7 @@ final class ExportMarks {
   private int open;
   private boolean afterUnmarked;
   private boolean lacksStart;
+  private boolean stray;
 
   void note(Line line) {
     lines++;
@@ -20,6 +21,8 @@ final class ExportMarks {
       lacksStart |= open == 0 && (afterUnmarked || keys != null);
       open = Math.max(0, open - 1);
       promised += keys == null ? 0 : keys;
+    } else if (line.export() == null && line.version() != null && open == 0) {
+      stray = true;
     }
     afterUnmarked = line.export() == null;
   }
@@ -32,6 +35,8 @@ final class ExportMarks {
       return "is an export that was cut short";
     } else if (lacksStart) {
       return "is an export that lacks its first lines";
+    } else if (stray) {
+      return "has an export's lines, with a \"version\", but not its first and last";
     }
     return lines < promised
         ? "is an export that lacks %d of its %d lines".formatted(promised - lines, promised)

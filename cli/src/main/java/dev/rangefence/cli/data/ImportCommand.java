@@ -9,19 +9,24 @@ import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.RefusedException;
 import dev.rangefence.client.WriteException;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
+import dev.rangefence.load.Contents;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,12 +34,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * Checks a whole file before it writes any of it. A pipe can be read only once. Unless told what to
- * do with keys that exist, it writes nothing if one does: the file may be older than their values.
- * Only --overwrite ever replaces a value, since a key may get one after that check. With neither
- * flag it also leaves out each key whose delete the cluster remembers.
+ * Checks a whole file before it writes any of it. A pipe can be read only once. With no flag it is
+ * a {@link Load}. In an open cluster no rule can tell a deleted key from one that never was, so
+ * there the user must choose between two kinds of ordinary writes.
  */
-@Command(name = "import", description = "Write the keys of a JSON Lines file, through the cache.")
+@Command(
+    name = "import",
+    description =
+        "Found a cluster from a JSON Lines file, or write the file's keys into an open one.")
 public final class ImportCommand extends TargetedCommand {
   private static final String NOTHING_WRITTEN = "Nothing was written";
 
@@ -47,10 +54,14 @@ public final class ImportCommand extends TargetedCommand {
               + " input.")
   private Path file;
 
-  @Option(names = "--if-absent", description = "Leave alone the keys that have a value.")
+  @Option(
+      names = "--if-absent",
+      description = "Write into an open cluster, and leave alone the keys that have a value.")
   private boolean ifAbsent;
 
-  @Option(names = "--overwrite", description = "Replace the values of the keys that have one.")
+  @Option(
+      names = "--overwrite",
+      description = "Write into an open cluster, and replace the values of the keys that have one.")
   private boolean overwrite;
 
   @Option(
@@ -64,10 +75,8 @@ public final class ImportCommand extends TargetedCommand {
   private boolean partial;
 
   private @Nullable RangefenceClient client;
+  private boolean begun;
   private long leftAlone;
-  private int firstLeftAlone;
-  private long leftDeleted;
-  private int firstLeftDeleted;
   private @Nullable String failure;
 
   /** Opens the input from its start. */
@@ -97,18 +106,6 @@ public final class ImportCommand extends TargetedCommand {
     } else {
       checkAndWriteCopyOf(given);
     }
-    if (leftDeleted > 0) {
-      throw new CommandFailure(
-          Exit.UNKNOWN,
-          "the key of line %d was deleted while this ran or shortly before, and stays so. All lines are in, except the %d whose keys were, and %d whose keys got a value. To bring deleted keys back, add --if-absent"
-              .formatted(firstLeftDeleted, leftDeleted, leftAlone));
-    }
-    if (leftAlone > 0 && !ifAbsent) {
-      throw new CommandFailure(
-          Exit.UNKNOWN,
-          "the key of line %d got a value while this ran, and keeps it. All lines are in, except the %d whose keys did"
-              .formatted(firstLeftAlone, leftAlone));
-    }
   }
 
   private RangefenceClient client() {
@@ -129,22 +126,68 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private void checkAndWrite(Input input) throws IOException {
-    long total = read(input, _ -> {}, NOTHING_WRITTEN);
-    Predicate<Entry> counts = _ -> true;
-    if (!overwrite) {
-      // A run that stops then leaves no value that the file replaces, for --if-absent to keep.
-      LastLines last = new LastLines(total);
-      read(input, last::note, NOTHING_WRITTEN);
-      counts = last::isLast;
+    MessageDigest checked = DigestUtils.getSha256Digest();
+    long total = read(input, entry -> note(checked, entry), NOTHING_WRITTEN);
+    if (!ifAbsent && !overwrite) {
+      requireNoOpenCluster();
+      load(input, total, checked.digest());
+    } else if (write(input, total, overwrite ? _ -> true : lastLines(input, total)) != total) {
+      throw new CommandFailure(Exit.UNKNOWN, changed());
     }
-    if (!ifAbsent && !overwrite && !NewKeys.isEmpty(client())) {
-      NewKeys keys = new NewKeys(client());
-      read(input, keys::require, NOTHING_WRITTEN);
-      keys.finish();
+  }
+
+  private static void note(MessageDigest digest, Entry entry) {
+    Contents.update(digest, entry.key(), entry.value());
+  }
+
+  private String changed() {
+    return file + " changed while it was being imported";
+  }
+
+  /** A run that stops then leaves no value that the file replaces, for the next one to keep. */
+  private Predicate<Entry> lastLines(Input input, long total) throws IOException {
+    LastLines last = new LastLines(total);
+    read(input, last::note, NOTHING_WRITTEN);
+    return last::isLast;
+  }
+
+  private void requireNoOpenCluster() {
+    if (Load.isTooLate(target)) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "the cluster is open, so applications may have changed or deleted the file's keys. "
+              + NOTHING_WRITTEN
+              + ". Add --if-absent to keep the values that it has, or --overwrite to replace them."
+              + " Either brings back keys that were deleted since the file was made. To found a"
+              + " cluster from the file, leave out 'rangefence create', or use 'rangefence cluster"
+              + " up --closed'");
     }
-    if (write(input, total, counts) != total) {
-      throw new CommandFailure(Exit.UNKNOWN, file + " changed while it was being imported");
-    }
+  }
+
+  private void load(Input input, long total, byte[] checked) throws IOException {
+    Predicate<Entry> counts = lastLines(input, total);
+    Load.run(
+        target,
+        timeout,
+        "the %d lines with hash %s".formatted(total, HexFormat.of().formatHex(checked)),
+        new Progress("imported", total),
+        load -> {
+          MessageDigest loaded = DigestUtils.getSha256Digest();
+          try (Load.Writer writer = load.writer()) {
+            read(
+                input,
+                entry -> {
+                  note(loaded, entry);
+                  if (counts.test(entry)) {
+                    writer.put(entry.key(), entry.value());
+                  }
+                },
+                changed());
+          }
+          if (!MessageDigest.isEqual(checked, loaded.digest())) {
+            throw new IOException(changed());
+          }
+        });
   }
 
   private long write(Input input, long total, Predicate<Entry> counts) throws IOException {
@@ -166,13 +209,22 @@ public final class ImportCommand extends TargetedCommand {
   private long write(Input input, long total, Predicate<Entry> counts, Receipts receipts)
       throws IOException {
     String flagToGoOn = overwrite ? "--overwrite" : "--if-absent";
+    Condition condition = overwrite ? Condition.always() : Condition.ifAbsent();
     Progress progress = new Progress("imported", total);
     try (BulkWriter writer = BulkWriter.of(client())) {
       return read(
           input,
           entry -> {
             if (counts.test(entry)) {
-              put(writer, entry, end -> note(entry, end, progress, receipts));
+              writer.put(
+                  entry.key(),
+                  entry.value(),
+                  condition,
+                  end -> note(entry, end, progress, receipts));
+              if (!begun) {
+                writer.close(); // The first goes alone, so that a refusal is known to be total.
+                begun = true;
+              }
             }
           },
           "The lines before that are in");
@@ -180,6 +232,9 @@ public final class ImportCommand extends TargetedCommand {
       // A write that fails while the writer closes matters more than the bad line that closed it.
       if (failure == null && e instanceof IllegalArgumentException wrongInput) {
         throw wrongInput;
+      }
+      if (!begun && e.getCause() instanceof RefusedException) {
+        throw new CommandFailure(Exit.REFUSED, failure + ". " + NOTHING_WRITTEN, e);
       }
       throw new CommandFailure(
           Exit.UNKNOWN,
@@ -194,18 +249,6 @@ public final class ImportCommand extends TargetedCommand {
       if (leftAlone > 0) {
         System.err.println("left alone " + leftAlone + " keys that had a value");
       }
-      if (leftDeleted > 0) {
-        System.err.println("left out " + leftDeleted + " keys that were deleted");
-      }
-    }
-  }
-
-  private void put(BulkWriter writer, Entry entry, Consumer<WriteOutcome> onEnd) {
-    if (overwrite || ifAbsent) {
-      Condition condition = overwrite ? Condition.always() : Condition.ifAbsent();
-      writer.put(entry.key(), entry.value(), condition, onEnd);
-    } else {
-      writer.putIfNew(entry.key(), entry.value(), onEnd);
     }
   }
 
@@ -215,14 +258,7 @@ public final class ImportCommand extends TargetedCommand {
         progress.add(entry.value().length());
         receipts.note(entry, done.version());
       }
-      case WriteOutcome.Conflict met when met.current().isAbsent() -> {
-        firstLeftDeleted = leftDeleted == 0 ? entry.line() : firstLeftDeleted;
-        leftDeleted++;
-      }
-      case WriteOutcome.Conflict _ -> {
-        firstLeftAlone = leftAlone == 0 ? entry.line() : firstLeftAlone;
-        leftAlone++;
-      }
+      case WriteOutcome.Conflict _ -> leftAlone++;
       case WriteOutcome.Refused no -> noteFailure(entry, "refused: " + no.detail());
       case WriteOutcome.Unknown doubt -> noteFailure(entry, "outcome unknown: " + doubt.detail());
     }

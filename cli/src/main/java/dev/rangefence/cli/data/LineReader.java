@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.core.internal.Limits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,14 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads JSON Lines one key at a time. Its messages name the line, and never quote a value. */
 final class LineReader {
+  /** The largest value in base64, with CR and LF after every 60 characters or more. */
+  private static final int MAX_FIELD_CHARS = (Limits.MAX_VALUE_BYTES / 45 + 1) * 62;
+
   private static final ObjectReader LINES =
       JsonMapper.builder(
               JsonFactory.builder()
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .streamReadConstraints(
-                      StreamReadConstraints.builder()
-                          .maxStringLength(Limits.MAX_VALUE_BYTES / 3 * 4 + 4)
-                          .build())
+                      StreamReadConstraints.builder().maxStringLength(MAX_FIELD_CHARS).build())
                   .build())
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
           .build()
@@ -65,7 +67,9 @@ final class LineReader {
     this.mayBePartial = mayBePartial;
     try {
       // Given the stream itself, Jackson would unwrap an array and ignore whatever follows it.
-      this.lines = LINES.readValues(LINES.createParser(Gzip.unpackIfNeeded(in)));
+      this.lines =
+          LINES.readValues(
+              new DistinctFields(LINES.createParser(new JoinedFiles(Gzip.unpackIfNeeded(in)))));
     } catch (ZipException e) {
       throw damaged(e);
     }
@@ -84,7 +88,11 @@ final class LineReader {
         marks.note(fields);
         if (!fields.equals(Line.NO_KEYS)) {
           entries++;
-          return new Entry(fields.toKey(), fields.toValue(), line, entries);
+          Key key = fields.toKey();
+          if (GatewayKeys.include(key)) {
+            throw new IllegalArgumentException(GatewayKeys.RESERVED);
+          }
+          return new Entry(key, fields.toValue(), line, entries);
         }
         line = 0;
       }

@@ -35,8 +35,16 @@ public final class Progress {
   }
 
   public synchronized void report() {
+    report(totalKeys > keys ? String.format(Locale.ROOT, " of %,d", totalKeys) : "");
+  }
+
+  /** The last report of a job that has succeeded. The total may have counted a key twice. */
+  synchronized void finish() {
+    report("");
+  }
+
+  private void report(String ofTotal) {
     reportedNanos = System.nanoTime();
-    String ofTotal = totalKeys > keys ? String.format(Locale.ROOT, " of %,d", totalKeys) : "";
     double seconds = (reportedNanos - startNanos) / 1e9;
     System.err.printf(
         Locale.ROOT,

@@ -96,6 +96,7 @@ final class Receipts implements Closeable {
               + " Either 'accept-loss' or 'recover' has given them up, and they must be imported"
               + " again, or their keys have been deleted since");
     }
+    progress.finish();
   }
 
   private static Question ask(DataInputStream in, RangefenceClient client) throws IOException {

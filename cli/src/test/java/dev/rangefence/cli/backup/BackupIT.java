@@ -73,21 +73,21 @@ final class BackupIT {
 
     ClusterSpec small =
         ClusterSpec.defaults().withCount(Role.CONTROLLER, 1).withCount(Role.STORAGE, 1);
-    try (LocalCluster cluster = LocalCluster.temporary(small);
-        RangefenceClient client = cluster.newClient()) {
+    try (LocalCluster cluster = LocalCluster.temporaryClosed(small)) {
       Cli cli = Cli.on(cluster);
       refusesWhatIsNotWhole(cli);
-      assertThat(contentOf(client)).isEmpty();
+      assertThat(cluster.admin().isCreated().join()).isFalse();
 
       cli.ok("restore", path, "--number", 3);
-      assertThat(contentOf(client)).isEqualTo(values(saved(3)));
-      cli.run("restore", path, "--resume").fails(3, "not this backup's");
-
-      for (Key key : RING) {
-        client.delete(key);
+      try (RangefenceClient client = cluster.newClient()) {
+        assertThat(contentOf(client)).isEqualTo(values(saved(3)));
+        for (Key key : RING) {
+          client.delete(key);
+        }
+        cli.run("restore", path, "--resume").fails(3, "is open");
+        cli.run("restore", path, "--number", 3, "--resume").fails(3, "is open");
+        assertThat(client.getAll(RING)).noneMatch(Versioned::found);
       }
-      cli.ok("restore", path, "--number", 3, "--resume");
-      assertThat(contentOf(client)).isEqualTo(values(saved(3)));
     }
   }
 

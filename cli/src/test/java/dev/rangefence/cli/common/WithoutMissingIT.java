@@ -35,9 +35,6 @@ class WithoutMissingIT {
 
       assertThat(backup.join()).as("backup").isGreaterThan(Duration.ofSeconds(10));
       assertThat(export).as("export").isGreaterThan(Duration.ofSeconds(10));
-
-      cluster.admin().setRestoring(true).join();
-      Cli.on(cluster).run("export", "--without-missing").fails(3, "part of a backup");
     }
   }
 

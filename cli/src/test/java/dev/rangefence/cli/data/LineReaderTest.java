@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
@@ -40,7 +41,7 @@ class LineReaderTest {
   @Property(tries = 200)
   void anyBytesSurviveAnExportAndAnImport(@ForAll byte[] key, @ForAll byte[] value)
       throws IOException {
-    Line line = Line.of(Key.wrap(key), Bytes.wrap(value), new Version(1));
+    Line line = Line.of(Key.wrap(key), Bytes.wrap(value), new Version(1)).exported(1, true);
     assertThat(read(new ObjectMapper().writeValueAsBytes(line)))
         .containsExactly(new Entry(Key.wrap(key), Bytes.wrap(value), 1, 1));
   }
@@ -63,6 +64,10 @@ class LineReaderTest {
         "{\"key\": {\"hunter2\": 1}, \"value\": \"v\"}",
         "{\"key\": \"k\", \"value\": \"hunter2\", \"ttl\": 5}",
         "{\"key\": \"k\", \"value\": \"hunter2\", \"value\": \"\"}",
+        "{\"key\": \"k\", \"Key\": \"other\", \"value\": \"hunter2\"}",
+        "{\"key\": \"k\", \"value\": {\"hunter2\": 1}, \"VALUE\": \"\"}",
+        "\uFF0C{\"key\": \"k\", \"value\": \"hunter2\"}",
+        "{\"key\": \"{rangefence-gateway:00000000-0000-3000-8000-000000000000}\", \"value\": 1}",
         "{\"key\": \"k\", \"value\": null}",
         "{\"key\": \"k\", \"value_base64\": \"hunter2!\"}",
         "{\"key\": \"k\", \"value\": \"\\ud800\"}",
@@ -133,6 +138,10 @@ class LineReaderTest {
       assertThatThrownBy(() -> read(whole.replace(lost, "").getBytes(UTF_8)))
           .isInstanceOf(LineReader.Partial.class);
     }
+    String middle = String.join("", lines.subList(1, 3));
+    for (String file : List.of(middle, whole + middle)) {
+      assertThatThrownBy(() -> read(file.getBytes(UTF_8))).isInstanceOf(LineReader.Partial.class);
+    }
   }
 
   /** Release 0.2.0 marked an export's only line as its end. */
@@ -157,6 +166,35 @@ class LineReaderTest {
     assertThat(read("{\"key\": \"k\", \"value_base64\": \"YWJj\\r\\nZGVm\\n\"}".getBytes(UTF_8)))
         .singleElement()
         .returns(Bytes.utf8("abcdef"), Entry::value);
+  }
+
+  @Test
+  void alsoThatOfTheLargestValue() throws IOException {
+    byte[] value = new byte[Limits.MAX_VALUE_BYTES];
+    String wrapped =
+        Base64.getMimeEncoder(60, "\r\n".getBytes(UTF_8))
+            .encodeToString(value)
+            .replace("\r\n", "\\r\\n");
+
+    assertThat(read(("{\"key\": \"k\", \"value_base64\": \"" + wrapped + "\"}").getBytes(UTF_8)))
+        .singleElement()
+        .returns(value.length, entry -> entry.value().length());
+  }
+
+  @Test
+  void filesWithByteOrderMarksMayBeJoined() throws IOException {
+    String file = "\uFEFF{\"key\": \"k\", \"value\": \"\uFEFF\"}\r\n";
+
+    assertThat(read(file.repeat(3).getBytes(UTF_8)))
+        .hasSize(3)
+        .allMatch(entry -> entry.value().equals(Bytes.utf8("\uFEFF")));
+  }
+
+  @Test
+  void aValueThatIsJsonMayHaveFieldsThatDifferInCase() throws IOException {
+    assertThat(read("{\"key\": \"k\", \"value\": {\"key\": 1, \"Key\": 2}}".getBytes(UTF_8)))
+        .singleElement()
+        .returns(Bytes.utf8("{\"key\":1,\"Key\":2}"), Entry::value);
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +43,6 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private final RangefenceClient client;
-  private final FirstWrites firstWrites;
   private final boolean repeatsUnknown;
   private final Map<Key, Write> open = new LinkedHashMap<>();
   private int maxWrites = FIRST_WRITES;
@@ -54,7 +52,6 @@ public final class BulkWriter implements AutoCloseable {
   private BulkWriter(RangefenceClient client, boolean repeatsUnknown) {
     client.requireMayBlock();
     this.client = client;
-    this.firstWrites = new FirstWrites(client);
     this.repeatsUnknown = repeatsUnknown;
   }
 
@@ -85,23 +82,6 @@ public final class BulkWriter implements AutoCloseable {
    * order of the writes, during a later call of this writer.
    */
   public void put(Key key, Bytes value, Condition condition, Consumer<WriteOutcome> onEnd) {
-    start(key, value, () -> client.write(key, value, condition), onEnd);
-  }
-
-  /**
-   * As a {@code put} with {@link Condition#ifAbsent}, but a delete that the cluster remembers is a
-   * conflict too, whose version {@linkplain Version#isAbsent is absent}. The cluster remembers a
-   * delete until the key's range moves or gets its next token, which is ten minutes at most.
-   */
-  public void putIfNew(Key key, Bytes value, Consumer<WriteOutcome> onEnd) {
-    start(key, value, () -> firstWrites.write(key, value), onEnd);
-  }
-
-  private void start(
-      Key key,
-      Bytes value,
-      Supplier<CompletableFuture<WriteOutcome>> attempt,
-      Consumer<WriteOutcome> onEnd) {
     while (open.containsKey(key) || open.size() >= maxWrites || openBytes >= MAX_BYTES) {
       finishOldest();
     }
@@ -111,7 +91,7 @@ public final class BulkWriter implements AutoCloseable {
           key, new RefusedException(Reason.INTERRUPTED, "the thread was interrupted"));
     }
     openBytes += value.length();
-    open.put(key, new Write(key, value, attempt, onEnd));
+    open.put(key, new Write(key, value, () -> client.write(key, value, condition), onEnd));
   }
 
   /**

@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Absence;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -66,36 +64,6 @@ class BulkWriterTest {
     load(BulkWriter.of(client), "a", "a1", "b", "b1", "a", "a2");
 
     assertThat(sent).containsExactly("a1", "b1", "a1", "a2");
-  }
-
-  private static WriteOutcome stamp(long token, int sequence) {
-    return new WriteOutcome.Conflict(Absence.upTo(Version.of(new Token(token), sequence)));
-  }
-
-  @Test
-  void aNewKeyIsTriedAgainUnderANewTokenButNotAfterADeleteOrAValue() {
-    WriteOutcome value = new WriteOutcome.Conflict(Version.of(new Token(8), 1));
-    script.addAll(List.of(stamp(7, 0), stamp(8, 0), COMMITTED, stamp(8, 5), value));
-    List<WriteOutcome> outcomes = new ArrayList<>();
-
-    try (BulkWriter writer = BulkWriter.of(client)) {
-      for (String key : List.of("new", "deleted", "present")) {
-        writer.putIfNew(Key.of(key), Bytes.utf8(key), outcomes::add);
-      }
-    }
-
-    assertThat(sent).containsExactly("new", "new", "new", "deleted", "present");
-    assertThat(outcomes).containsExactly(COMMITTED, stamp(8, 5), value);
-  }
-
-  @Test
-  void aNewKeyWhoseTokenNeverSettlesIsRefusedAndNotTakenForDeleted() {
-    held = CompletableFuture.completedFuture(stamp(7, 0));
-    timeout = Duration.ZERO;
-    BulkWriter writer = BulkWriter.of(client);
-    writer.putIfNew(Key.of("a"), Bytes.EMPTY, outcome -> {});
-
-    assertThatThrownBy(writer::close).hasCauseInstanceOf(RefusedException.class);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
@@ -153,7 +154,12 @@ final class LocalReads {
   private boolean isOwn(Key key) {
     return cache.ownership().tenureAt(key.position()) != null
         && cache.ownership().lease().nanosLeft() > 0
-        && !cache.ownership().isRestoring();
+        && isOpen();
+  }
+
+  /** Until then the client has every key, and passes on the refusal. */
+  private boolean isOpen() {
+    return cache.ownership().openness() == Openness.OPEN;
   }
 
   long nanos() {
@@ -185,6 +191,7 @@ final class LocalReads {
    */
   private int[] lookUp(
       List<Key> keys, @Nullable Versioned[] fetched, long startNanos, Findings local, Hits hits) {
+    boolean open = isOpen(); // First, or a lookup from half a load could count (I9).
     local.clear();
     int sought = 0;
     int found = 0;
@@ -201,7 +208,7 @@ final class LocalReads {
         }
       }
     }
-    if (hits.leaseNanosLeft() <= 0 || cache.ownership().isRestoring()) {
+    if (hits.leaseNanosLeft() <= 0 || !open) {
       local.clear();
       found = 0;
     }

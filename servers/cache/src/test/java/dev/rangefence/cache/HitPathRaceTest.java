@@ -165,6 +165,7 @@ final class HitPathRaceTest {
                       Transaction.of(key, Bytes.EMPTY),
                       new ServerTime(Long.MAX_VALUE / 2, Long.MAX_VALUE),
                       false),
+                  false,
                   new WriteGate.Sender(),
                   reply::complete);
           if (reply.get() instanceof Reply.Committed(Version written, _)) {

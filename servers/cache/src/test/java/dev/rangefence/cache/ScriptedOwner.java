@@ -2,6 +2,7 @@ package dev.rangefence.cache;
 
 import dev.rangefence.cache.owner.DataPath;
 import dev.rangefence.cache.owner.Lease;
+import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.lease.Claim;
@@ -29,8 +30,7 @@ final class ScriptedOwner implements Ownership {
   private boolean cutOff;
   boolean mayFallBack;
   boolean wantsToken;
-  boolean restoring;
-  boolean welcomed = true;
+  volatile Openness openness = Openness.OPEN;
   Runnable afterVersion = () -> {};
   final List<Long> complaints = new ArrayList<>();
   private volatile Held tenure;
@@ -44,13 +44,8 @@ final class ScriptedOwner implements Ownership {
   }
 
   @Override
-  public boolean isRestoring() {
-    return restoring || !welcomed;
-  }
-
-  @Override
-  public boolean wasToldOfRestore() {
-    return restoring;
+  public Openness openness() {
+    return openness;
   }
 
   DataPath dataPath() {

@@ -353,7 +353,7 @@ public final class Controller {
     } else if (waitingFor != null) {
       return new NotYet(waitingFor, false);
     }
-    return machine.state().restoring() == word.closed()
+    return machine.state().closed() == word.closed()
         ? new AdminMessage.Done()
         : new Refused(
             "there is a cluster already, which is " + (word.closed() ? "open" : "closed"));

@@ -76,6 +76,16 @@ final class ControlPlane {
       ControllerSettings settings,
       int servers,
       @Nullable FakeDatabase database) {
+    this(seed, folder, settings, servers, database, false);
+  }
+
+  ControlPlane(
+      long seed,
+      Path folder,
+      ControllerSettings settings,
+      int servers,
+      @Nullable FakeDatabase database,
+      boolean closed) {
     this.database = database;
     this.settings = settings.withInitialServers(servers);
     world = new SimWorld(seed);
@@ -85,7 +95,7 @@ final class ControlPlane {
     IntStream.rangeClosed(1, servers).forEach(i -> startOwner("cache-" + i));
     SimProcess operator = world.process("operator", Role.CLIENT);
     admin = new AdminClient(operator, operator.loop(), addresses());
-    await(admin.create(false));
+    await(admin.create(closed));
     settle(Duration.ofSeconds(10));
     owners.values().forEach(owner -> owner.events.clear());
   }

@@ -23,10 +23,14 @@ abstract class Story {
   }
 
   void open(Path disk, ControllerSettings settings) {
-    cluster = new ControlPlane(1, disk, settings.withRanges(64), 3);
+    cluster = new ControlPlane(1, disk, settings.withRanges(64), 3, null, isFoundedClosed());
     a = cluster.ownerAt(POSITION);
     b = cluster.otherThan(a);
     c = cluster.otherThan(a, b);
+  }
+
+  boolean isFoundedClosed() {
+    return false;
   }
 
   ControllerSettings settings() {

@@ -1,6 +1,7 @@
 package dev.rangefence.controller;
 
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ForwardingStore;
@@ -9,6 +10,7 @@ import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.Stored;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,6 +51,9 @@ final class Wire extends ForwardingStore {
   /** Answers to installs wait for this. */
   CompletableFuture<Void> installsAnswer = CompletableFuture.completedFuture(null);
 
+  /** And those to reads of keys for this. */
+  CompletableFuture<Void> keysAnswer = CompletableFuture.completedFuture(null);
+
   Wire(Store store, Loop loop, Tablets tablets) {
     super(store);
     this.loop = loop;
@@ -76,6 +81,11 @@ final class Wire extends ForwardingStore {
   @Override
   public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
     return read(intervals.getFirst().first(), () -> super.isGuardedFor(holder, intervals));
+  }
+
+  @Override
+  public CompletableFuture<Stored> read(Key key) {
+    return super.read(key).thenCombine(keysAnswer, (stored, _) -> stored);
   }
 
   @Override

@@ -91,6 +91,21 @@ final class SimCluster {
   }
 
   SimCluster(SimWorld world, Path disk, Tally tally, @Nullable Shape shape, boolean shortestTerm) {
+    this(world, disk, tally, shape, shortestTerm, true);
+  }
+
+  /** Nodes on which no cluster has been created. */
+  static SimCluster unfounded(SimWorld world, Path disk) {
+    return new SimCluster(world, disk, new Tally(), null, false, false);
+  }
+
+  private SimCluster(
+      SimWorld world,
+      Path disk,
+      Tally tally,
+      @Nullable Shape shape,
+      boolean shortestTerm,
+      boolean founded) {
     RandomGenerator random = world.random();
     this.world = world;
     this.disk = disk;
@@ -111,7 +126,9 @@ final class SimCluster {
     cacheSettings = shape == null ? drawCacheSettings(random) : shape.cache();
     echoChance = shape == null && random.nextBoolean() ? 0.2 : 0;
     Stream.of(controllers, storage, caches).flatMap(List::stream).forEach(this::start);
-    create();
+    if (founded) {
+      create();
+    }
   }
 
   /** Runs an operator's command that founds the cluster, however long the nodes take (I8). */

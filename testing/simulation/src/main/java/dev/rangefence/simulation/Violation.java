@@ -20,6 +20,10 @@ final class Violation extends AssertionError {
     NO_SILENT_LOSS,
     /** What the clients saw keeps every promise but the one on outages. */
     HISTORY,
+    /** Applications see nothing but one source, whole, less what they have deleted. */
+    WHOLE_LOAD,
+    /** No key that an application has deleted has a value again. */
+    DELETES_LAST,
     /** Within 30 s of the last fault, every key takes writes and serves hits again. */
     RECOVERY
   }

@@ -177,7 +177,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts whatever is down, and returns once a restore or an import can fill the cluster. */
   public void upClosed() {
-    if (Readiness.isCreated(this, startWhatIsDown()) && !admin().isRestoring().join()) {
+    if (Readiness.isCreated(this, startWhatIsDown()) && !admin().isClosed().join()) {
       throw new ClusterException("the nodes are up, but they have a cluster that is open already");
     }
   }

@@ -5,8 +5,9 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.control.admin.AdminMessage.NotCreated;
 import dev.rangefence.control.admin.ClusterStatus;
-import dev.rangefence.control.admin.Restores;
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,9 @@ final class Readiness {
   }
 
   static void create(LocalCluster cluster, List<LocalNode> started) {
+    // The new controllers would turn this process away for the id of a cluster that was wiped.
+    Affiliation own = cluster.access().network().affiliation();
+    own.change(own.id(), null);
     watch(cluster, started, cluster.admin().withTimeout(LIMIT).create(false));
   }
 
@@ -111,7 +115,7 @@ final class Readiness {
       missing = ClusterAccess.messageOf(e);
       requireNoRecovery(cluster);
       requireCreated(cluster);
-      if (missing.contains(Restores.UNFINISHED)) {
+      if (missing.contains(Loading.CLOSED)) {
         throw new ClusterException("the nodes are up, but " + missing, e);
       }
       return false;

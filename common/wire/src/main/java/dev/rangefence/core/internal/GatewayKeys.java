@@ -7,8 +7,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
-/** The keys under which gateways mark open transactions. They are no part of the users' data. */
+/**
+ * The keys of a loader's marks, and of those that earlier gateways left. They are no part of the
+ * users' data.
+ */
 public final class GatewayKeys {
+  /** Why a user's write of one is refused. */
+  public static final String RESERVED =
+      "keys under a tag of the form {rangefence-gateway:UUID} are reserved, and no backup has them";
+
   private static final String START = "{rangefence-gateway:";
   private static final ByteBuffer START_BYTES = StandardCharsets.UTF_8.encode(START);
 

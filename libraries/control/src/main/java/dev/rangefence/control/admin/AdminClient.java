@@ -161,29 +161,15 @@ public final class AdminClient implements AutoCloseable {
     return order(new SetSharder(on));
   }
 
-  /**
-   * Whether a restore has begun and not finished. Controllers of earlier releases keep no such
-   * fact, and answer only the request for their status.
-   */
-  public CompletableFuture<Boolean> isRestoring() {
-    return ask(new AdminMessage.AskRestoring(), AdminMessage.Restoring.class)
-        .thenApply(AdminMessage.Restoring::on)
-        .exceptionallyCompose(unknown -> status().thenApply(known -> false));
+  /** Whether the cluster has yet to open to applications (I9). */
+  public CompletableFuture<Boolean> isClosed() {
+    return ask(new AdminMessage.AskClosed(), AdminMessage.Closed.class)
+        .thenApply(AdminMessage.Closed::on);
   }
 
-  /**
-   * Completes once no cache server that may be running answers any client but the restore's.
-   *
-   * @param stopped 0, or {@link ClusterStatus#expiredLeases} as of when every server without a
-   *     lease was known to have stopped
-   */
-  public CompletableFuture<Void> beginRestore(long stopped) {
-    return order(new AdminMessage.BeginRestore(stopped));
-  }
-
-  /** While this is on, cache servers refuse every key to all clients but the restore's. */
-  public CompletableFuture<Void> setRestoring(boolean on) {
-    return order(new AdminMessage.SetRestoring(on));
+  /** Completes once the cache servers answer applications. A loader's mark must allow it. */
+  public CompletableFuture<Void> open() {
+    return order(new AdminMessage.Open());
   }
 
   /** Returns a token that nobody holds: above all issued so far, and below all later ones (G6). */

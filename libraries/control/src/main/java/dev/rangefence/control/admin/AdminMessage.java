@@ -27,7 +27,7 @@ public sealed interface AdminMessage {
         || this instanceof Locate
         || this instanceof ListRanges
         || this instanceof ListExpired
-        || this instanceof AskRestoring;
+        || this instanceof AskClosed;
   }
 
   @Tag(1)
@@ -67,24 +67,18 @@ public sealed interface AdminMessage {
   @Tag(10)
   record SetController(Address address, boolean member) implements AdminMessage {}
 
-  /** Is done once every cache server with a lease goes by it. */
-  @Tag(29)
-  record SetRestoring(boolean on) implements AdminMessage {}
-
   /**
-   * As {@link SetRestoring} to true, but also waits for every server whose lease has run out, since
-   * it may go on answering from storage.
-   *
-   * @param stopped the servers of this many of the first expired leases are known to have stopped
+   * Opens the cluster if a loader's mark in storage says so (I9). It is done once every cache
+   * server with a lease has heard.
    */
-  @Tag(27)
-  record BeginRestore(long stopped) implements AdminMessage {}
+  @Tag(25)
+  record Open() implements AdminMessage {}
 
   @Tag(28)
-  record AskRestoring() implements AdminMessage {}
+  record AskClosed() implements AdminMessage {}
 
   @Tag(48)
-  record Restoring(boolean on) implements AdminMessage {}
+  record Closed(boolean on) implements AdminMessage {}
 
   /** Gives up what this instance of the database lacks. For any other, it gets {@link Loss}. */
   @Tag(30)

@@ -126,12 +126,11 @@ public sealed interface LeaseMessage {
   record AwaitsAdmission() implements LeaseMessage {}
 
   /**
-   * From the leader: whether a restore is filling the cluster, so that others are refused. From a
-   * server: what it goes by. The leader says it just before the welcome, and a server after it,
-   * only if it is true.
+   * From the leader: that the cluster is closed, just before the welcome, or that it has opened,
+   * before any later grant (I9). From a server: that it goes by what it was told.
    */
   @Tag(23)
-  record Restoring(boolean on) implements LeaseMessage {}
+  record Closed(boolean on) implements LeaseMessage {}
 
   /** Which instance of the database to use, if any. It follows the welcome, and each change. */
   @Tag(50)

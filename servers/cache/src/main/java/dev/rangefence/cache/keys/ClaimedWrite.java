@@ -1,6 +1,7 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.leases.WritePauses.Stage;
+import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
@@ -156,10 +157,20 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   private boolean mayGoOn() {
     if (unsent && write.isOverdue()) {
       refuse(Decline.UNAVAILABLE);
+    } else if (unsent && outlivesLoading()) {
+      refuse(Decline.OPEN);
     } else if (unsent && !shard.mayAnswer(tenure, write.position())) {
       hold();
     }
     return unsent;
+  }
+
+  /**
+   * I9: whoever has taken an application's write of these keys had heard that the cluster is open.
+   * If that was another server, this one heard it too before it was granted the range.
+   */
+  private boolean outlivesLoading() {
+    return write.isByLoader() && shard.ownership().openness() != Openness.CLOSED;
   }
 
   private void recallLeases() {
@@ -233,6 +244,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
             && next.claimant() instanceof ClaimedWrite follower
             && follower.checks.isEmpty()
             && !follower.write.isOverdue()
+            && !follower.outlivesLoading()
         ? follower
         : null;
   }

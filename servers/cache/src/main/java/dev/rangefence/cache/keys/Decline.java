@@ -1,6 +1,6 @@
 package dev.rangefence.cache.keys;
 
-import dev.rangefence.control.admin.Restores;
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.StoreUnavailable;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 public record Decline(Refusal refusal, String cause) {
   static final Decline UNAVAILABLE = new Decline(Refusal.UNAVAILABLE, "");
   public static final Decline OVERLOADED = new Decline(Refusal.OVERLOADED, "");
-  public static final Decline RESTORING = new Decline(Refusal.STORAGE_ERROR, Restores.UNFINISHED);
+  public static final Decline CLOSED = new Decline(Refusal.STORAGE_ERROR, Loading.CLOSED);
+  static final Decline OPEN = new Decline(Refusal.FORBIDDEN, Loading.OPEN);
   public static final Decline UNWELCOMED =
       new Decline(Refusal.UNAVAILABLE, "the server has started, and waits for the controllers");
 

@@ -24,6 +24,7 @@ final class PendingWrite {
   private static final long MARGIN_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Request.Write request;
+  private final boolean byLoader;
   private final Key anyKey;
   private final Consumer<Reply> onReply;
   private final Clock clock;
@@ -39,12 +40,14 @@ final class PendingWrite {
 
   PendingWrite(
       Request.Write request,
+      boolean byLoader,
       Consumer<Reply> onReply,
       Clock clock,
       Timeouts timeouts,
       Consumer<PendingWrite> onTimeUp,
       Runnable onStall) {
     this.request = request;
+    this.byLoader = byLoader;
     this.anyKey = request.transaction().anyKey();
     this.onReply = onReply;
     this.clock = clock;
@@ -92,6 +95,10 @@ final class PendingWrite {
 
   Transaction transaction() {
     return request.transaction();
+  }
+
+  boolean isByLoader() {
+    return byLoader;
   }
 
   Key anyKey() {

@@ -133,7 +133,9 @@ public final class Shards {
     return gate;
   }
 
-  public void write(Request.Write write, WriteGate.Sender sender, Consumer<Reply> onReply) {
+  /** A write {@code byLoader} goes to storage only while the cluster is closed (I9). */
+  public void write(
+      Request.Write write, boolean byLoader, WriteGate.Sender sender, Consumer<Reply> onReply) {
     shared.counters().add(Count.WRITES);
     Transaction transaction = write.transaction();
     long position = transaction.anyKey().position();
@@ -153,7 +155,8 @@ public final class Shards {
         };
     Shard shard = shards.get(numberOf(position));
     WriteTurns itsTurns = turns.get(numberOf(position));
-    Runnable accept = () -> itsTurns.pass(position, () -> shard.writes().accept(write, counted));
+    Runnable accept =
+        () -> itsTurns.pass(position, () -> shard.writes().accept(write, byLoader, counted));
     if (!shared.pauses().holds(write.transaction(), Stage.ARRIVED, shard.loop(), accept)) {
       shard.loop().execute(accept);
     }

@@ -37,10 +37,11 @@ final class Writes {
     this.timeouts = new Timeouts(loop);
   }
 
-  void accept(Request.Write request, Consumer<Reply> onReply) {
+  void accept(Request.Write request, boolean byLoader, Consumer<Reply> onReply) {
     route(
         new PendingWrite(
             request,
+            byLoader,
             onReply,
             shard.loop().clock(),
             timeouts,

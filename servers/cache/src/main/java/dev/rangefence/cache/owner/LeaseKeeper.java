@@ -68,6 +68,9 @@ final class LeaseKeeper {
     /** A {@link Welcome}, or whatever else the controller says that is not about the lease. */
     void onMessage(LeaseMessage message);
 
+    /** The cluster is open unless this very session has just said otherwise (I9). */
+    void beforeWelcome(boolean closed);
+
     /** Whether the welcome takes back what an earlier one or a change had said (I5). */
     boolean isOutOfDate(Welcome welcome);
 
@@ -302,6 +305,7 @@ final class LeaseKeeper {
     long call;
     int ticks;
     boolean welcomed;
+    boolean toldClosed;
 
     Session(Address address) {
       this.address = address;
@@ -332,10 +336,12 @@ final class LeaseKeeper {
           }
           welcomed = true;
           self = self.under(welcome.lease());
+          listener.beforeWelcome(toldClosed);
           listener.onMessage(welcome);
           extend(answered, welcome.term(), welcome.controllers(), welcome.vouched());
           renewNow();
         }
+        case LeaseMessage.Closed(boolean on) when !welcomed -> toldClosed = on;
         case Renewed renewed -> {
           seen = renewed.applied();
           extend(answered, renewed.term(), renewed.controllers(), renewed.vouched());

@@ -53,7 +53,6 @@ public final class OwnerAgent implements Ownership {
   private final StorageWatch storageWatch;
   private final StorageRenewals renewals;
   private final LeaseKeeper keeper;
-  private final RestoreHold restore;
   private final Tenures tenures = new Tenures();
   private final Holdings holdings;
   private final GuardAudit audit;
@@ -61,6 +60,7 @@ public final class OwnerAgent implements Ownership {
   private final @Nullable HistoryFollower history;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private volatile @Nullable DataPath dataPath;
+  private volatile Openness openness = Openness.UNKNOWN;
   private Timer sweeper = Timer.NONE;
   private int nextSlice;
   private long lastChange;
@@ -99,7 +99,6 @@ public final class OwnerAgent implements Ownership {
             new Suspensions(tenures, this::dataPath),
             this::denied);
     this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
-    this.restore = new RestoreHold(loop, keeper::send);
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
         new Holdings(
@@ -249,13 +248,8 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
-  public boolean isRestoring() {
-    return restore.isOn();
-  }
-
-  @Override
-  public boolean wasToldOfRestore() {
-    return restore.isAnnounced();
+  public Openness openness() {
+    return openness;
   }
 
   @Override
@@ -378,7 +372,6 @@ public final class OwnerAgent implements Ownership {
           if (!welcome.grants().isEmpty()) {
             endWarmUp();
           }
-          restore.onWelcome();
           storageWatch.proveReachable(keeper::renewNow);
           holdings.reset(welcome.grants(), keeper.lease());
         }
@@ -387,7 +380,10 @@ public final class OwnerAgent implements Ownership {
           endWarmUp();
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
         }
-        case LeaseMessage.Restoring(boolean on) -> restore.onAnnouncement(on);
+        case LeaseMessage.Closed(boolean closed) -> {
+          openness = openness.afterHearing(closed);
+          confirm(closed);
+        }
         case Release release -> holdings.release(release.claim());
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());
@@ -402,6 +398,20 @@ public final class OwnerAgent implements Ownership {
         case LeaseMessage.Recorded recorded when history != null -> history.onRecorded(recorded);
         case LeaseMessage.Ruled _ -> loop.execute(this::stopForWantOfTheStore);
         default -> Invariant.check(false, "a controller sends no " + message.getClass());
+      }
+    }
+
+    @Override
+    public void beforeWelcome(boolean closed) {
+      openness = openness.afterHearing(closed);
+      if (closed) {
+        confirm(true);
+      }
+    }
+
+    private void confirm(boolean closed) {
+      if (closed == (openness == Openness.CLOSED)) {
+        keeper.send(new LeaseMessage.Closed(closed));
       }
     }
 

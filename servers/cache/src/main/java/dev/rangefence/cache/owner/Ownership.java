@@ -79,17 +79,9 @@ public interface Ownership extends AutoCloseable {
    */
   void guardRefused(long position, Token token);
 
-  /**
-   * Whether a restore may be unfinished, so that nobody else may be served. A new process cannot
-   * rule that out until the controllers have welcomed it.
-   */
-  default boolean isRestoring() {
-    return false;
-  }
-
-  /** Whether the controllers have said that one is. */
-  default boolean wasToldOfRestore() {
-    return isRestoring();
+  /** Ask before looking a key up: what was found earlier may be from half a load. */
+  default Openness openness() {
+    return Openness.OPEN;
   }
 
   /** Asks for a fresh token, which fences what was sent under {@code token}. Writes go on. */

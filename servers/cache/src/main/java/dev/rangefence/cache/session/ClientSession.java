@@ -7,7 +7,6 @@ import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.WriteGate;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.stats.StatsGatherer;
-import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
@@ -27,6 +26,7 @@ import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Page;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -82,42 +82,25 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     this.pauses = new ClientPauses(shared.pauses(), link.loop());
     this.relayedPauses = new RelayedPauses(shared.ownership(), network, link.loop());
     this.holder = new ReadLeaseHolder(shared.leases(), link, shared.counters());
-    this.permission = new Permission(link, holder, this::endPauses);
+    this.permission = new Permission(link, shared.ownership(), holder, this::endPauses);
   }
 
   @Override
   public void onMessage(long call, CacheMessage message) {
     if (!(message instanceof Request request)) {
       link.close();
-    } else if (!permission.allows(request)) {
-      forbid(call, request);
-    } else if (awaitsRestore() && touchesKeys(request)) {
-      refuse(call, restoreDecline());
-    } else {
+    } else if (mayAnswer(call, request)) {
       serve(call, request);
     }
   }
 
-  /** Writes wait too: a delete of a key that the restore has yet to write would be undone. */
-  private static boolean touchesKeys(Request request) {
-    return switch (request) {
-      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Write _ -> true;
-      default -> false;
-    };
-  }
-
-  /** Ask again before an answer that has waited, since a restore may have begun meanwhile. */
-  boolean awaitsRestore() {
-    return shared.ownership().isRestoring() && !link.peer().name().equals(Restores.CLIENT_NAME);
-  }
-
-  Decline restoreDecline() {
-    return shared.ownership().wasToldOfRestore() ? Decline.RESTORING : Decline.UNWELCOMED;
-  }
-
-  void forbid(long call, Request request) {
-    permission.noteDenial(request);
-    refuse(call, Refusal.FORBIDDEN);
+  /** Refuses the call if not. Ask on arrival, and again before a reply that has waited. */
+  boolean mayAnswer(long call, Request request) {
+    Decline why = permission.objectionTo(request);
+    if (why != null) {
+      refuse(call, why);
+    }
+    return why == null;
   }
 
   @Override
@@ -145,7 +128,11 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Read read -> new ReadCall(this, call, read).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.Write write ->
-          shards.write(write, writer, reply -> link.loop().run(() -> link.send(call, reply)));
+          shards.write(
+              write,
+              permission.isLoader(),
+              writer,
+              reply -> link.loop().run(() -> link.send(call, reply)));
       case Request.Reserve(int bytes) -> reserve(call, bytes);
       case Request.Relay(Address owner) -> relay(call, owner);
       case Request.Ping _ -> pong(call);
@@ -190,9 +177,13 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     }
   }
 
-  /** Only to a server of the map, or a client could have this one dial anywhere. */
+  /**
+   * Only to a server of the map, or a client could have this one dial anywhere. And not for a
+   * loader, whose writes the owner would take for an application's.
+   */
   private void relay(long call, Address owner) {
-    if (shared.ownership().map().servers().stream().anyMatch(it -> it.address().equals(owner))) {
+    if (!permission.isLoader()
+        && shared.ownership().map().servers().stream().anyMatch(it -> it.address().equals(owner))) {
       relay = new WriteRelay(link, call, owner, network, shared);
     } else {
       refuse(call, Refusal.WRONG_OWNER);
@@ -259,30 +250,31 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
         link.loop(),
         (page, failure) -> {
           openScans--;
-          Cursor next = page == null ? null : page.next();
           if (page == null || closed) {
             refuse(call, Decline.after(failure));
-          } else if (!permission.allows(scan)) {
-            forbid(call, scan);
-          } else if (awaitsRestore()) {
-            refuse(call, restoreDecline());
-          } else if (page.entries().isEmpty() && next != null) {
-            if (next.after() != null
-                && link.loop().clock().nanos() - startNanos > MAX_EMPTY_SCAN_NANOS) {
-              link.send(call, new Reply.Page(List.of(), true, next.after()));
-            } else {
-              scanFrom(call, scan, next, startNanos);
-            }
-          } else if (!link.hasRoomFor(page.bytes())) {
-            shed(call);
-          } else {
-            List<Reply.Row> rows =
-                page.entries().stream()
-                    .map(row -> new Reply.Row(row.key(), row.version(), row.value()))
-                    .toList();
-            link.send(call, new Reply.Page(rows, next != null));
+          } else if (mayAnswer(call, scan)) {
+            answerScan(call, scan, page, startNanos);
           }
         });
+  }
+
+  private void answerScan(long call, Request.Scan scan, Page page, long startNanos) {
+    Cursor next = page.next();
+    if (page.entries().isEmpty() && next != null) {
+      if (next.after() != null && link.loop().clock().nanos() - startNanos > MAX_EMPTY_SCAN_NANOS) {
+        link.send(call, new Reply.Page(List.of(), true, next.after()));
+      } else {
+        scanFrom(call, scan, next, startNanos);
+      }
+    } else if (!link.hasRoomFor(page.bytes())) {
+      shed(call);
+    } else {
+      List<Reply.Row> rows =
+          page.entries().stream()
+              .map(row -> new Reply.Row(row.key(), row.version(), row.value()))
+              .toList();
+      link.send(call, new Reply.Page(rows, next != null));
+    }
   }
 
   void refuse(long call, Decline why) {
@@ -319,9 +311,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   /** Rights can be taken away while a link is open, and its leases must then run out. */
   long extendLeases(long ownerNanosLeft) {
-    return permission.mayRead() && !shared.ownership().isRestoring()
-        ? holder.extend(ownerNanosLeft)
-        : 0;
+    return permission.mayRead() ? holder.extend(ownerNanosLeft) : 0;
   }
 
   /**

@@ -71,11 +71,7 @@ final class ListCall implements PageReader {
 
   /** No page waits on the heap for a client that is slow to read. That client has to ask again. */
   private void send(KeyPage page, int bytes, long sinceNanos) {
-    if (!session.permission().allows(request)) {
-      session.forbid(call, request);
-      return;
-    } else if (session.awaitsRestore()) {
-      session.refuse(call, session.restoreDecline());
+    if (!session.mayAnswer(call, request)) {
       return;
     } else if (!session.mayQueue(bytes) || !session.link().hasRoomFor(bytes)) {
       session.refuse(call, Refusal.OVERLOADED);

@@ -1,14 +1,22 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
+import dev.rangefence.cache.owner.Openness;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
@@ -21,17 +29,21 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one link to its user's rights and prefixes, and logs what the user is denied. Both can
+ * Decides whether one link's caller may be answered: the cluster must be open to it, and its user
+ * must have the right and the prefix. It logs what the user is denied. Rights and prefixes can
  * change while the link is open. So whatever waits is judged again when its answer is sent, and
  * whatever was granted under other prefixes is ended. On the link's loop.
  */
 final class Permission {
+  private static final Decline FORBIDDEN = new Decline(Refusal.FORBIDDEN, "");
+  private static final Decline RESERVED = new Decline(Refusal.FORBIDDEN, GatewayKeys.RESERVED);
   private static final int REMEMBERED_POSITIONS = 256;
 
   /** With a read lease's term, this keeps a withdrawal within 2 s. */
   private static final long UNLISTED_TERM_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Link<CacheMessage> link;
+  private final Ownership ownership;
   private final ReadLeaseHolder leases;
   private final Runnable endPauses;
   private final Set<Class<?>> denied = new HashSet<>();
@@ -50,8 +62,10 @@ final class Permission {
 
   private Request.@Nullable Complaint earlyComplaint;
 
-  Permission(Link<CacheMessage> link, ReadLeaseHolder leases, Runnable endPauses) {
+  Permission(
+      Link<CacheMessage> link, Ownership ownership, ReadLeaseHolder leases, Runnable endPauses) {
     this.link = link;
+    this.ownership = ownership;
     this.leases = leases;
     this.endPauses = endPauses;
   }
@@ -103,8 +117,49 @@ final class Permission {
     return mayRead() && scope.test(key);
   }
 
+  /** Why the request may not be answered now, or null. It logs a denial. */
+  @Nullable Decline objectionTo(Request request) {
+    if (!allows(request)) {
+      noteDenial(request);
+      return FORBIDDEN;
+    }
+    if (request instanceof Request.Write write && hidesAKey(write.transaction())) {
+      return RESERVED;
+    }
+    Openness openness = ownership.openness();
+    if (openness == Openness.OPEN || !touchesKeys(request)) {
+      return null;
+    } else if (openness == Openness.UNKNOWN) {
+      return Decline.UNWELCOMED;
+    }
+    return isLoader() ? null : Decline.CLOSED;
+  }
+
+  /** Whether the link's writes are allowed only while the cluster is closed (I9). */
+  boolean isLoader() {
+    return link.peer().name().equals(Loading.CLIENT_NAME);
+  }
+
+  /** No backup would have it. Gateways of 0.3.2 keep their marks there, and a loader its own. */
+  private boolean hidesAKey(Transaction write) {
+    for (Change change : write.changes()) {
+      if (GatewayKeys.include(change.key())) {
+        return !isLoader() && link.peer().role() != Role.GATEWAY;
+      }
+    }
+    return false;
+  }
+
+  /** Writes count too: a delete of a key that the loader has yet to write would be undone. */
+  private static boolean touchesKeys(Request request) {
+    return switch (request) {
+      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Write _ -> true;
+      default -> false;
+    };
+  }
+
   /** A read is also judged key by key, in {@link ReadCall}, as it carries several callers' keys. */
-  boolean allows(Request request) {
+  private boolean allows(Request request) {
     return switch (request) {
       case Request.Read _, Request.Complaint _, Request.Pause _, Request.RelayPause _ -> mayRead();
       case Request.ListKeys list -> mayRead(list.page().prefix().asKey());

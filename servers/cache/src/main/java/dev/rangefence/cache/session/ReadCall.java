@@ -26,7 +26,6 @@ import dev.rangefence.store.Stored;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * One multi-key read, on its link's loop. Hits are answered here and now, a frame at a time, and
@@ -118,13 +117,6 @@ final class ReadCall {
     }
   }
 
-  private void declineForRestore(IntStream indexes, long trace) {
-    Decline why = session.restoreDecline();
-    AnswerBatch refusals = new AnswerBatch(0);
-    indexes.forEach(index -> refusals.declined(index, why.refusal(), why.cause()));
-    send(refusals, false, 0, trace);
-  }
-
   void resume() {
     awaitingRoom = false;
     advance();
@@ -147,9 +139,6 @@ final class ReadCall {
       declineForbidden();
       if (toLookUp.isEmpty()) {
         break;
-      } else if (session.awaitsRestore()) {
-        declineForRestore(toLookUp.stream(), Trace.of(startNanos));
-        toLookUp.clear();
       } else if (link.writable()) {
         sendFrame();
       } else if (mayWait()) {
@@ -373,14 +362,11 @@ final class ReadCall {
       return key;
     }
 
-    /** Refuses it, and says so, if its user has lost the key or a restore has begun meanwhile. */
+    /** Refuses it, and says so, if its user has lost the key meanwhile. */
     boolean declineIfForbidden() {
       if (!session.permission().mayRead(key)) {
         session.permission().noteDenial(request);
         send(new AnswerBatch(1).declined(index, Refusal.FORBIDDEN), false, 0, trace());
-        return true;
-      } else if (session.awaitsRestore()) {
-        declineForRestore(IntStream.of(index), trace());
         return true;
       }
       return false;

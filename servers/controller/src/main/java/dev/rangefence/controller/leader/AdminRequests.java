@@ -8,7 +8,6 @@ import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Ranges;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.ClusterStatus.State;
-import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.Mover.Move;
 import dev.rangefence.controller.state.Command;
@@ -60,10 +59,8 @@ final class AdminRequests {
       case AdminMessage.Drain drain -> drain(drain.server(), drain.drained());
       case AdminMessage.SetSharder sharder ->
           leader.leaderTerm.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
-      case AdminMessage.AskRestoring _ ->
-          reply(new AdminMessage.Restoring(leader.state.restoring()));
-      case AdminMessage.SetRestoring(boolean on) -> setRestoring(on);
-      case AdminMessage.BeginRestore(long stopped) -> beginRestore(stopped);
+      case AdminMessage.AskClosed _ -> reply(new AdminMessage.Closed(leader.state.closed()));
+      case AdminMessage.Open _ -> leader.opening.open();
       case AdminMessage.TakeFloor _ ->
           leader
               .leaderTerm
@@ -92,44 +89,8 @@ final class AdminRequests {
         && range.owner() != target.id();
   }
 
-  /** It is asked again until it is done, so its last answer sees leases and strays at once. */
-  private CompletableFuture<AdminMessage> beginRestore(long stopped) {
-    String stray = leader.state.strays().anyAfter(stopped).orElse(null);
-    if (stray != null) {
-      return reply(
-          new NotYet(
-              stray
-                  + " has lost its lease, and would answer from half a backup. Let it reach the"
-                  + " controllers, or stop every server without a lease and add"
-                  + " --lost-servers-stopped",
-              leader.state.restoring()));
-    }
-    if (!leader.state.restoring()) {
-      return setRestoring(true).thenCompose(_ -> beginRestore(stopped));
-    }
-    AdminMessage spread = spreadRestoring();
-    return reply(
-        leader.marker.coversRestore() ? spread : new NotYet("storage has yet to answer", true));
-  }
-
-  private CompletableFuture<AdminMessage> setRestoring(boolean on) {
-    return on == leader.state.restoring()
-        ? reply(spreadRestoring())
-        : leader.leaderTerm.commit(new Command.SetRestoring(on)).thenApply(_ -> spreadRestoring());
-  }
-
-  private AdminMessage spreadRestoring() {
-    boolean on = leader.state.restoring();
-    List<ServerRecord> unaware =
-        leader.leases.all().stream().filter(server -> server.restoring != on).toList();
-    unaware.forEach(server -> server.send(new LeaseMessage.Restoring(on)));
-    return unaware.isEmpty()
-        ? new Done()
-        : new NotYet(unaware.getFirst().name() + " has not heard of it", true);
-  }
-
   private boolean isInDoubt(Range range) {
-    return leader.state.doubts().touch(range.interval());
+    return leader.state.doubts().touch(range.interval()) || !leader.mayGrant();
   }
 
   private Ranges located(long position) {

@@ -44,6 +44,7 @@ public final class Leader {
   final Leases leases;
   final MapFeed mapFeed;
   final StorageMarker marker;
+  final Opening opening;
   final Fencer fencer;
   final Mover mover;
   final Fitness fitness;
@@ -58,6 +59,7 @@ public final class Leader {
   private final Store store;
   private final Consumer<Runnable> afterNextLook;
   private boolean vouched;
+  private boolean granting;
   private boolean renumbering;
 
   /** Owners ask for a fresh token once in a session, and these have to wait for theirs (I7). */
@@ -97,6 +99,7 @@ public final class Leader {
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
     this.marker = new StorageMarker(leaderTerm, state, store);
+    this.opening = new Opening(leaderTerm, state, leases, store);
     this.mover = new Mover(leaderTerm, state, leases, marker);
     this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
     this.fitness = new Fitness(leaderTerm, state.ranges(), leases, store);
@@ -120,10 +123,17 @@ public final class Leader {
     if (store instanceof RestorableStore database) {
       history = new HistoryJudge(leaderTerm, state, leases, database);
     }
-    leaderTerm.every(Sharder.ROUND, new Sharder(this)::round);
-
-    spreader.start();
+    opening.whenConfirmed(() -> {
+      granting = true;
+      leaderTerm.every(Sharder.ROUND, new Sharder(this)::round);
+      spreader.start();
+    });
     marker.start();
+  }
+
+  /** Whether ranges may be given new owners (I4, I9). */
+  boolean mayGrant() {
+    return granting;
   }
 
   boolean isVouched() {
@@ -201,6 +211,7 @@ public final class Leader {
   }
 
   public void onApplied(Effects effects) {
+    opening.onApplied();
     leases.onApplied(effects);
     loads.onApplied(effects);
     fencer.onApplied(effects);

@@ -77,10 +77,10 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           leader.history.onOutlived(from, report);
         }
       }
-      case LeaseMessage.Restoring(boolean on) -> {
-        from.restoring = on;
-        if (on != leader.state.restoring()) {
-          link.send(new LeaseMessage.Restoring(!on));
+      case LeaseMessage.Closed(boolean on) -> {
+        from.closed = on;
+        if (on && !leader.state.closed()) {
+          link.send(new LeaseMessage.Closed(false)); // 0.3.2 takes no welcome for that news.
         }
       }
       case LeaseMessage.AwaitsAdmission _ -> {
@@ -144,9 +144,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     known.link = link;
     known.renewing = false;
     known.mapEpoch = 0;
-    known.restoring = false;
-    if (leader.state.restoring()) {
-      link.send(new LeaseMessage.Restoring(true));
+    known.closed = leader.state.closed();
+    if (known.closed) {
+      link.send(new LeaseMessage.Closed(true));
     }
     List<Grant> grants =
         leader.state.ranges().ownedBy(known.id()).stream().map(leader.state::grantOf).toList();

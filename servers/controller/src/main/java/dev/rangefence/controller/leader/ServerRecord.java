@@ -49,8 +49,8 @@ final class ServerRecord {
   /** The smoothed load of its ranges. */
   float load;
 
-  /** Whether it has last said that it refuses clients for a restore. */
-  boolean restoring;
+  /** Whether it may still take the cluster for closed (I9). */
+  boolean closed;
 
   /** How many ranges the sharder has moved away from it. */
   int relieved;

@@ -76,7 +76,7 @@ final class Spreader {
    * Plans are spaced by their size, or a mass event would be surveyed once for each of its parts.
    */
   void planSoon() {
-    if (!planDue && leader.isVouched()) {
+    if (!planDue && leader.mayGrant()) {
       planDue = true;
       int size = leader.leases.all().size() + leader.mover.all().size();
       leader.leaderTerm.after(

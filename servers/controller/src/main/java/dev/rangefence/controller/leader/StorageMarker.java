@@ -16,13 +16,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Puts a token that nobody holds into every storage group whenever the leader or the voters have
- * changed, or a restore has begun (I4). Every copy of the controllers from before the change is
- * then older than storage, even while no range moves. So a former leader that still has a majority,
- * of twins or of former voters, halts at its next look.
+ * changed (I4). Every copy of the controllers from before the change is then older than storage,
+ * even while no range moves. So a former leader that still has a majority, of twins or of former
+ * voters, halts at its next look.
  *
  * <p>The token guards a single position of each group, once that is not in doubt (I7). So a copy
  * finds it in whichever group answers. The guard names that position's owner, which would otherwise
@@ -40,13 +39,6 @@ final class StorageMarker implements GuardInstaller.Listener {
   private final Set<Long> positions = new HashSet<>();
   private List<Address> marked = List.of();
   private Token token = Token.NONE;
-  private boolean restoring;
-
-  /** The highest that is known to be in some group. */
-  private Token inStorage = Token.NONE;
-
-  /** One that was issued after the unfinished restore began, or none. */
-  private Token sinceRestore = Token.NONE;
 
   StorageMarker(LeaderTerm leaderTerm, ControllerState state, Store store) {
     this.leaderTerm = leaderTerm;
@@ -61,9 +53,7 @@ final class StorageMarker implements GuardInstaller.Listener {
    */
   void start() {
     marked = leaderTerm.controllers();
-    restoring = state.restoring();
     mark(state.lastToken());
-    sinceRestore = restoring ? token : Token.NONE;
     leaderTerm.every(CHECK_PAUSE, this::checkVoters);
   }
 
@@ -76,18 +66,6 @@ final class StorageMarker implements GuardInstaller.Listener {
     if (token.isAbove(Token.NONE) && !effects.trusted.isEmpty()) {
       markGroupsOf(effects.trusted);
     }
-    if (token.isAbove(Token.NONE) && restoring != state.restoring()) {
-      restoring = state.restoring();
-      sinceRestore = Token.NONE;
-      if (restoring) {
-        markAnew().thenRun(() -> sinceRestore = token);
-      }
-    }
-  }
-
-  /** Whether every copy of the controllers from before the unfinished restore would halt. */
-  boolean coversRestore() {
-    return sinceRestore.isAbove(Token.NONE) && !sinceRestore.isAbove(inStorage);
   }
 
   /** Whether a marker may be above the range's token, so that a fallback would leave it out. */
@@ -98,12 +76,8 @@ final class StorageMarker implements GuardInstaller.Listener {
   private void checkVoters() {
     if (!leaderTerm.controllers().equals(marked)) {
       marked = leaderTerm.controllers();
-      markAnew();
+      leaderTerm.commit(new Command.TakeFloor()).thenAccept(floor -> mark(new Token(floor)));
     }
-  }
-
-  private CompletableFuture<Void> markAnew() {
-    return leaderTerm.commit(new Command.TakeFloor()).thenAccept(floor -> mark(new Token(floor)));
   }
 
   private void mark(Token next) {
@@ -122,13 +96,9 @@ final class StorageMarker implements GuardInstaller.Listener {
   }
 
   @Override
-  public void installed(Claim claim, Token replaced) {
-    inStorage = inStorage.max(claim.token());
-  }
+  public void installed(Claim claim, Token replaced) {}
 
   /** Storage has a higher token there, which outdates older controllers just as well. */
   @Override
-  public void outranked(Claim claim, Token above) {
-    inStorage = inStorage.max(claim.token());
-  }
+  public void outranked(Claim claim, Token above) {}
 }

@@ -126,9 +126,9 @@ public sealed interface Command {
   @Tag(31)
   record RaiseMark(CommitMark mark) implements Command {}
 
-  /** Says whether a restore has begun and not finished. */
+  /** Opens the cluster, or tells rebuilt controllers that it has yet to open (I9). */
   @Tag(32)
-  record SetRestoring(boolean on) implements Command {}
+  record SetClosed(boolean on) implements Command {}
 
   /** If lease {@code to} has ended or is drained by then, the range goes to nobody. */
   record Handover(Claim claim, long to) {}

@@ -30,7 +30,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   record Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained)
       implements Stored {}
 
-  /** Written only while a restore is unfinished, which is all that it adds. */
+  /** Written only while the cluster is closed, which is all that it adds. */
   @Tag(4)
   record Version4(Version3 rest) implements Stored {}
 
@@ -84,7 +84,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     Version2 rest = new Version2(state.image(), state.database(), state.witnessState());
     Version3 whole = new Version3(rest, state.doubts().image(), state.drainedProcesses());
     Stored plain = state.doubts().isEmpty() && state.drainedProcesses().isEmpty() ? rest : whole;
-    Stored stored = state.restoring() ? new Version4(whole) : plain;
+    Stored stored = state.closed() ? new Version4(whole) : plain;
     return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
   }
 
@@ -99,7 +99,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
               restored(rest, doubts, drained);
           case Version4(Version3 whole) -> {
             ControllerState unfinished = restored(whole.rest(), whole.doubts(), whole.drained());
-            unfinished.apply(new Command.SetRestoring(true));
+            unfinished.apply(new Command.SetClosed(true));
             yield unfinished;
           }
         };

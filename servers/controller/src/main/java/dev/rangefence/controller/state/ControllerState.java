@@ -64,7 +64,6 @@ public final class ControllerState {
   private final RangeTable ranges = new RangeTable();
   private final MapHistory maps = new MapHistory();
   private final Doubts doubts;
-  private final Strays strays;
 
   /** Those whose leases have run out, until a server of that name joins. */
   private final List<DrainedProcess> drainedProcesses = new ArrayList<>();
@@ -75,7 +74,7 @@ public final class ControllerState {
   private long expiredLeases;
   private int targetRanges;
   private boolean sharderOn;
-  private boolean restoring;
+  private boolean closed;
   private Instance database;
   private volatile WitnessState witnessState;
   private Effects effects = new Effects();
@@ -98,7 +97,6 @@ public final class ControllerState {
     lastLease = image.lastLease();
     moves = image.moves();
     expiredLeases = image.expiredLeases();
-    strays = new Strays(expiredLeases);
     targetRanges = image.targetRanges();
     sharderOn = image.sharderOn();
     image.holders().forEach(holder -> holders.put(holder.id(), holder));
@@ -132,10 +130,6 @@ public final class ControllerState {
 
   public Doubts doubts() {
     return doubts;
-  }
-
-  public Strays strays() {
-    return strays;
   }
 
   List<DrainedProcess> drainedProcesses() {
@@ -235,8 +229,9 @@ public final class ControllerState {
     return targetRanges;
   }
 
-  public boolean restoring() {
-    return restoring;
+  /** Whether the cluster has yet to open to applications (I9). */
+  public boolean closed() {
+    return closed;
   }
 
   public boolean sharderOn() {
@@ -286,7 +281,7 @@ public final class ControllerState {
       case Command.Drain drain ->
           holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
       case Command.SetSharder sharder -> sharderOn = sharder.on();
-      case Command.SetRestoring(boolean on) -> restoring = on;
+      case Command.SetClosed(boolean on) -> closed = on;
       case Command.TakeFloor _ -> {
         effects.result = issueToken().value();
         doubts.noteFloor(lastToken);
@@ -309,7 +304,7 @@ public final class ControllerState {
   private void create(Command.Create create) {
     if (witnessState.cluster() == null) {
       identify(new Command.Identify(create.cluster(), true));
-      restoring = create.closed();
+      closed = create.closed();
     }
   }
 
@@ -323,9 +318,6 @@ public final class ControllerState {
   /** No leader serves while this applies, so it has no effects to pass on. */
   private void reset(Command.Reset reset) {
     if (reset.above().isAbove(lastToken)) {
-      if (witnessState.halt() == Halt.REBUILDING) {
-        strays.onForgotten(++expiredLeases);
-      }
       List.copyOf(ranges.all()).forEach(ranges::remove);
       holders.clear();
       doubts.set(List.of(), lastToken);
@@ -377,7 +369,6 @@ public final class ControllerState {
     drainedProcesses.removeIf(old -> old.name().equals(join.name()));
     holders.put(server.id(), new LeaseHolder(server, join.nonce(), join.term(), drained, false, 0));
     effects.joined.add(server);
-    strays.onJoined(server.address());
     return server.id();
   }
 
@@ -386,9 +377,6 @@ public final class ControllerState {
     if (holder != null) {
       expiredLeases++;
       effects.expired.add(holder.server());
-      if (!hasSuccessor(holder)) {
-        strays.onExpired(holder.server(), expiredLeases);
-      }
       if (holder.drained()) {
         drainedProcesses.add(DrainedProcess.of(holder));
         if (drainedProcesses.size() > MAX_DRAINED_PROCESSES) {
@@ -397,13 +385,6 @@ public final class ControllerState {
       }
       end(lease);
     }
-  }
-
-  /** A restarted server joins before its former lease runs out. */
-  private boolean hasSuccessor(LeaseHolder holder) {
-    Address address = holder.server().address();
-    return holders.tailMap(holder.id(), false).values().stream()
-        .anyMatch(later -> !later.ended() && later.server().address().equals(address));
   }
 
   private void retire(long lease) {

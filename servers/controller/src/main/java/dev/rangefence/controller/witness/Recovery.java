@@ -1,20 +1,18 @@
 package dev.rangefence.controller.witness;
 
-import dev.rangefence.control.admin.Restores;
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.LeaderTerm;
+import dev.rangefence.controller.leader.StoredLoad;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
-import dev.rangefence.store.Stored;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * it waits for the longest term that a lease can have: a former owner may be cut off, and serves
  * hits until its lease runs out. Those hits stay right, since nobody can write meanwhile.
  *
- * <p>Once the fence is in, it also learns from storage whether a restore is unfinished.
+ * <p>Once the fence is in, it also learns from storage whether the cluster is closed (I9).
  */
 final class Recovery implements GuardInstaller.Listener {
   /** An owner stops after nine tenths of a term, which leaves room for drift and one more look. */
@@ -35,12 +33,19 @@ final class Recovery implements GuardInstaller.Listener {
   private final LeaderTerm leaderTerm;
   private final Store store;
   private final Token fence;
+  private final boolean closedUnlessMarked;
   private final DatabaseCheck check;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private GuardInstaller.@Nullable Install install;
   private String progress = "waiting for storage to fence every former owner";
 
-  Recovery(LeaderTerm leaderTerm, Store store, Token fence, DatabaseCheck check) {
+  Recovery(
+      LeaderTerm leaderTerm,
+      Store store,
+      Token fence,
+      boolean closedUnlessMarked,
+      DatabaseCheck check) {
+    this.closedUnlessMarked = closedUnlessMarked;
     this.check = check;
     this.leaderTerm = leaderTerm;
     this.store = store;
@@ -92,7 +97,7 @@ final class Recovery implements GuardInstaller.Listener {
       // A copy with the same admission lacks the fence, so no later leader takes it for this one.
       leaderTerm.commit(new Command.RaiseMark(database.gate().mark()));
     }
-    CompletableFuture<Void> noted = noteRestore();
+    CompletableFuture<Void> noted = noteLoad();
     leaderTerm.after(WAIT, () -> noted.thenRun(() -> done.complete(null)));
     noted.exceptionally(failure -> {
       done.completeExceptionally(failure);
@@ -100,13 +105,12 @@ final class Recovery implements GuardInstaller.Listener {
     });
   }
 
-  private CompletableFuture<Void> noteRestore() {
-    List<CompletableFuture<Stored>> marks = Restores.MARKS.stream().map(store::read).toList();
-    return CompletableFuture.allOf(marks.toArray(CompletableFuture[]::new))
-        .thenCompose(_ ->
-            marks.stream().allMatch(mark -> mark.join().value() == null)
-                ? CompletableFuture.completedFuture(null)
-                : leaderTerm.commit(new Command.SetRestoring(true)).thenAccept(_ -> {}));
+  private CompletableFuture<Void> noteLoad() {
+    return StoredLoad.read(store)
+        .thenCompose(load ->
+            load == StoredLoad.BEGUN || (load == StoredLoad.NONE && closedUnlessMarked)
+                ? leaderTerm.commit(new Command.SetClosed(true)).thenAccept(_ -> {})
+                : CompletableFuture.completedFuture(null));
   }
 
   @Override

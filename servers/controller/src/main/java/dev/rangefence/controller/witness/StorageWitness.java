@@ -67,9 +67,16 @@ public final class StorageWitness {
 
   /**
    * A new cluster starts at a random token, so that a version from an earlier cluster matches one
-   * of this cluster's with odds below 1 in 10^11 (I2). That leaves three quarters of all tokens.
+   * of this cluster's with odds below 1 in 10^11 (I2).
    */
   private static final long FIRST_TOKENS = 1L << 37;
+
+  /**
+   * One that is founded closed starts this much higher, so that the first thing which storage holds
+   * of it says so (I9). That leaves it a quarter of all tokens, and others need as many to get
+   * here.
+   */
+  private static final long CLOSED_TOKENS = 2 * FIRST_TOKENS;
 
   private static final int MIN_SKIP = 1 << 16;
   private static final int RECOVERY_SKIP = 1 << 28;
@@ -377,7 +384,10 @@ public final class StorageWitness {
       Token highest = found.highest().max(state.lastToken());
       return halt(Halt.REBUILDING).thenCompose(_ -> rebuild(highest));
     } else if (!state.hasBegun()) {
-      if (!hasOutlastedEarlierLeases()) {
+      if (!state.witnessState().storageIsNew() && !state.closed()) {
+        // It has never served, and the lost controllers alone knew whether it was to be loaded.
+        return commit(new Command.SetClosed(true));
+      } else if (!hasOutlastedEarlierLeases()) {
         waitingFor = "waiting out the leases of any cluster that was here before";
         return completedFuture(null);
       }
@@ -444,7 +454,8 @@ public final class StorageWitness {
   }
 
   private Token firstToken() {
-    return skipFrom(new Token(leaderTerm.loop().random().nextLong(FIRST_TOKENS)));
+    long lowest = state.closed() ? CLOSED_TOKENS : 0;
+    return skipFrom(new Token(lowest + leaderTerm.loop().random().nextLong(FIRST_TOKENS)));
   }
 
   /** The skip is random in part, so that two restores of one copy do not go on alike. */
@@ -472,9 +483,10 @@ public final class StorageWitness {
     Token fence =
         skipFrom(new Token(highest.value() + leaderTerm.loop().random().nextInt(RECOVERY_SKIP)));
     databaseCheck.hear(state.database().mark());
-    Recovery running = new Recovery(leaderTerm, store, fence, databaseCheck);
-    recovery = running;
     boolean begun = state.hasBegun();
+    boolean closedUnlessMarked = !begun && highest.value() >= CLOSED_TOKENS;
+    Recovery running = new Recovery(leaderTerm, store, fence, closedUnlessMarked, databaseCheck);
+    recovery = running;
     Command reset =
         new Command.Reset(
             begun ? state.targetRanges() : settings.ranges(),

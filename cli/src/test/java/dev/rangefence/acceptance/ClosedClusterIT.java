@@ -1,0 +1,187 @@
+package dev.rangefence.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.client.Copies;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.control.admin.Loading;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.linked.LinkedCache;
+import dev.rangefence.load.Contents;
+import dev.rangefence.load.Loader;
+import dev.rangefence.node.PortClaim;
+import java.io.IOException;
+import java.io.Writer;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A first import founds the cluster closed. The test itself plays a run that has stopped. */
+final class ClosedClusterIT {
+  private static final Key ADA = Key.of("ada");
+  private static final Bytes EDITOR = Bytes.utf8("editor");
+  private static final String GRANTS =
+      """
+      {"key": "ada", "value": "editor"}
+      {"key": "bob", "value": "editor"}
+      {"key": "bob", "value": "viewer"}
+      """;
+
+  /** What 0.3.2 wrote to the marks, after which any source may go on. */
+  private static final String LAST_RELEASE = "unfinished";
+
+  @AutoClose
+  private final LocalCluster cluster =
+      LocalCluster.temporaryClosed(
+          ClusterSpec.defaults()
+              .withCount(Role.CONTROLLER, 1)
+              .withCount(Role.STORAGE, 1)
+              .withCount(Role.CACHE, 1)
+              .withCount(Role.GATEWAY, 0));
+
+  private final Cli cli = Cli.on(cluster);
+  private final Cli piping = cli.reading(GRANTS.getBytes(UTF_8));
+  @TempDir private Path folder;
+
+  private RangefenceClient loadAda(String source) {
+    cluster.admin().create(true).join();
+    RangefenceClient client =
+        cluster
+            .clientBuilder()
+            .name(Loading.CLIENT_NAME)
+            .copies(Copies.NONE)
+            .readTimeout(Duration.ofMinutes(1))
+            .writeTimeout(Duration.ofMinutes(1))
+            .build();
+    new Loader(cluster.admin(), client, source).begin().join();
+    client.putAsync(ADA, EDITOR).join();
+    return client;
+  }
+
+  @Test
+  void itStaysClosedThroughARecoveryAndThenOpensForGood() {
+    try (RangefenceClient stalled = loadAda(LAST_RELEASE)) {
+      cli.run("backup", folder.resolve("half")).fails(3, "closed");
+      cli.run("export", "--without-missing").fails(3, "closed");
+      piping.run("import", "--if-absent", "--timeout", "1s").fails(3, "Nothing was written");
+      recoverTheControllers();
+      cli.run("get", "bob", "--timeout", "1m").fails(3, "closed");
+
+      assertThat(piping.ok("import").err()).containsPattern("imported 2 keys.*\\n$");
+      assertThat(cli.ok("get", "bob").out()).isEqualTo("viewer");
+      cli.ok("delete", "ada");
+      recoverTheControllers();
+
+      cli.run("get", "ada", "--timeout", "1m").exits(1);
+      assertThatThrownBy(() -> stalled.put(ADA, EDITOR)).hasMessageContaining("is open");
+      piping.run("import").fails(3, "is open");
+      assertThat(cli.ok("export").out()).hasLineCount(1);
+    }
+  }
+
+  /** The cache server restarts too, and so knows only what the new controller tells it. */
+  private void recoverTheControllers() {
+    List<LocalNode> nodes = cluster.nodes(Role.CONTROLLER, Role.CACHE);
+    nodes.forEach(LocalNode::kill);
+    cluster.nodes(Role.CONTROLLER).forEach(LocalNode::wipe);
+    nodes.forEach(LocalNode::start);
+    assertThat(Waiting.until(Duration.ofMinutes(1), () -> cli.run("recover", "--yes").exit() == 0))
+        .isTrue();
+  }
+
+  @Test
+  void anotherSourceIsRefusedAndALinkedServerAnswersNothingUntilItOpens() {
+    try (RangefenceClient stalled = loadAda("an earlier file");
+        PortClaim port = PortClaim.any(1);
+        LinkedCache app =
+            LinkedCache.builder("app", "127.0.0.1:" + port.port(0))
+                .join(cluster.addresses(Role.CONTROLLER).getFirst().toString())) {
+      piping.run("import").fails(3, "no key was written", "an earlier file");
+
+      cluster.admin().withTimeout(Duration.ofMinutes(1)).move(ADA.position(), "app").join();
+      assertThat(stalled.get(ADA).found()).isTrue();
+      assertThatThrownBy(() -> app.get(ADA)).hasMessageContaining("closed");
+
+      cli.ok("restore", "--abandon");
+      assertThat(app.get(ADA).value()).isEqualTo(EDITOR);
+      assertThat(app.get(Key.of("bob")).found()).isFalse();
+    }
+  }
+
+  /** The loss takes the latest writes, as one that an operator accepts does. */
+  @Test
+  void aLossJustAfterTheKeysWereReadBackKeepsItClosed() {
+    try (RangefenceClient client = loadAda("a file")) {
+      Contents written = new Contents();
+      written.add(ADA, EDITOR);
+      RangefenceClient losing =
+          (RangefenceClient)
+              Proxy.newProxyInstance(
+                  Thread.currentThread().getContextClassLoader(),
+                  new Class<?>[] {RangefenceClient.class},
+                  (_, method, arguments) ->
+                      method.getName().equals("scan")
+                          ? client
+                              .scan((Key) arguments[0])
+                              .thenCompose(page ->
+                                  page.resumeAfter() != null
+                                      ? completedFuture(page)
+                                      : client
+                                          .deleteAsync(ADA)
+                                          .thenCompose(
+                                              _ -> client.deleteAsync(Loading.MARKS.getLast()))
+                                          .thenApply(_ -> page))
+                          : method.invoke(client, arguments));
+
+      assertThatThrownBy(new Loader(cluster.admin(), losing, "a file").finish(written)::join)
+          .hasMessageContaining("lost");
+      cli.run("get", "ada").fails(3, "closed");
+    }
+  }
+
+  @Test
+  void anImportThatKnowsOnlyTheControllersWaitsForTheFirstCacheServer() {
+    Object controller = cluster.addresses(Role.CONTROLLER).getFirst();
+    cluster.nodes(Role.CACHE).forEach(LocalNode::kill);
+    CompletableFuture<Cli.Result> job =
+        CompletableFuture.supplyAsync(() ->
+            Cli.rangefence()
+                .reading(GRANTS.getBytes(UTF_8))
+                .run("import", "--connect", controller, "--timeout", "2m"));
+    Waiting.until(
+        Duration.ofMinutes(1),
+        () -> job.isDone() || cluster.admin().isCreated().exceptionally(_ -> false).join());
+    cluster.nodes(Role.CACHE).forEach(LocalNode::start);
+
+    job.join().exits(0);
+    assertThat(cli.ok("get", "ada").out()).isEqualTo("editor");
+  }
+
+  @Test
+  void aClusterThatIsCreatedWhileThePipeIsReadGetsNothing() throws IOException {
+    Process job = cli.builder("import").start();
+    try (Writer lines = job.outputWriter(UTF_8)) {
+      // More than the buffers hold, so that the command has begun to read.
+      lines.append(GRANTS).append("\n".repeat(1 << 18)).flush();
+      cluster.found();
+      cli.ok("delete", "ada");
+    }
+
+    assertThat(job.onExit().join().exitValue()).isEqualTo(3);
+    cli.run("get", "ada").exits(1);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.rangefence.control.admin;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.GatewayKeys;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a loader, which is {@code restore} or a first {@code import}, and the nodes agree on (I9).
+ *
+ * <pre>
+ * no cluster --create--------> open
+ * no cluster --a loader------> closed --a mark says "opened"--> open
+ * </pre>
+ *
+ * <p>Only a loader writes while the cluster is closed, and only applications once it is open.
+ * Nothing leads back, so knowledge that is out of date can only say "closed".
+ */
+public final class Loading {
+  /** The name of a loader's client. It guards against accidents, and gives no right. */
+  public static final String CLIENT_NAME = "rangefence-restore";
+
+  /** What applications are told while the cluster is closed. */
+  public static final String CLOSED =
+      "the cluster is closed until it has been loaded. Let 'rangefence restore' or 'import' finish,"
+          + " or run the same command again. 'rangefence restore --abandon' gives up the rest";
+
+  /** What a loader is told once it is open. */
+  public static final String OPEN =
+      "the cluster is open to applications, and loading it now could undo their deletes";
+
+  /**
+   * The hidden keys in which storage records what is being loaded, and then that the cluster has
+   * opened. They lie all over, since storage may lose some groups.
+   */
+  public static final List<Key> MARKS =
+      IntStream.range(0, 64).mapToObj(i -> GatewayKeys.prefix("restore " + i).asKey()).toList();
+
+  /** The marks' last value. Any other names the source that is being loaded. */
+  public static final Bytes OPENED = Bytes.utf8("opened");
+
+  private Loading() {}
+
+  /** Whether a mark with this value opens the cluster. */
+  public static boolean opens(@Nullable Bytes mark) {
+    return OPENED.equals(mark);
+  }
+}

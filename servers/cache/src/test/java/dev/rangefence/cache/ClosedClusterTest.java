@@ -1,0 +1,108 @@
+package dev.rangefence.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cache.owner.Openness;
+import dev.rangefence.control.admin.Loading;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.protocol.AskBatch;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Only a loader is served while the cluster is closed, and it writes nothing after that (I9). */
+final class ClosedClusterTest extends Story {
+  private static final Request SCAN = new Request.Scan(Interval.ALL, null);
+
+  private final RawClient loader =
+      new RawClient(world.process(Loading.CLIENT_NAME, Role.CLIENT), "a", a.clock());
+
+  @BeforeEach
+  void close() {
+    a.owner().openness = Openness.CLOSED;
+  }
+
+  @Test
+  void anApplicationNeitherReadsNorWrites() {
+    committed(loader.put("k", "v"));
+    Request list =
+        new Request.ListKeys(epoch(), false, false, new PageRequest(Prefix.of("{t}"), null, 9));
+    Request read = new Request.Read(epoch(), false, new AskBatch(1).add(Key.of("k"), 0, false));
+
+    assertThat(
+            List.of(client.call(read), client.call(list), client.call(SCAN), client.put("k", null)))
+        .extracting(reply -> ((Reply.Refused) await(reply)).cause())
+        .containsOnly(Loading.CLOSED);
+    assertThat(await(loader.get("k"))).isEqualTo("v");
+  }
+
+  @Test
+  void aServerThatHasYetToBeWelcomedHasEverybodyTryAgain() {
+    a.owner().openness = Openness.UNKNOWN;
+
+    assertThat(refusalOf(client.call(SCAN))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(refusalOf(loader.put("k", "v"))).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  @Test
+  void aLoaderThatWakesUpLateUndoesNoDelete() {
+    committed(loader.put("k", "v"));
+    a.owner().openness = Openness.OPEN;
+    committed(client.put("k", null));
+
+    assertThat(refusalOf(loader.put("k", "v"))).isEqualTo(Refusal.FORBIDDEN);
+    assertThat(stored("k")).isEqualTo("absent");
+  }
+
+  /** The second write would lead a commit, and the third would be taken into the delete's. */
+  @Test
+  void norDoItsWritesGoToStorageThatWereWaitingAsTheClusterOpened() {
+    Runnable reply = a.stores().writes.shut();
+    loader.put("k", "first");
+    CompletableFuture<CacheMessage> second = loader.put("k", "second");
+    settle();
+    a.owner().openness = Openness.OPEN;
+    CompletableFuture<CacheMessage> delete = client.put("k", null);
+    settle();
+    CompletableFuture<CacheMessage> third = loader.put("k", "third");
+    settle();
+    reply.run();
+
+    committed(delete);
+    assertThat(List.of(refusalOf(second), refusalOf(third))).containsOnly(Refusal.FORBIDDEN);
+    assertThat(stored("k")).isEqualTo("absent");
+  }
+
+  @Test
+  void aLoaderGetsNoRelayWhoseNameTheOwnerWouldSee() {
+    Request relay = new Request.Relay(a.identity().address());
+
+    assertThat(await(client.call(relay))).isInstanceOf(Reply.Pong.class);
+    assertThat(refusalOf(loader.call(relay))).isEqualTo(Refusal.WRONG_OWNER);
+  }
+
+  @Test
+  void noApplicationWritesAKeyThatBackupsWouldLeaveOut() {
+    a.owner().openness = Openness.OPEN;
+    String hidden = Loading.MARKS.getFirst().toUtf8() + "mine";
+    RawClient earlierGateway =
+        new RawClient(world.process("gateway", Role.GATEWAY), "a", a.clock());
+
+    assertThat(refusalOf(client.put(hidden, "v"))).isEqualTo(Refusal.FORBIDDEN);
+    committed(client.put("{rangefence-gateway:mine}", "v"));
+    committed(earlierGateway.put(hidden, "v"));
+  }
+
+  private Refusal refusalOf(CompletableFuture<CacheMessage> reply) {
+    return ((Reply.Refused) await(reply)).why();
+  }
+}

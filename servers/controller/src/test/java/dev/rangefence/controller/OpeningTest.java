@@ -1,0 +1,199 @@
+package dev.rangefence.controller;
+
+import static dev.rangefence.cache.owner.Openness.CLOSED;
+import static dev.rangefence.cache.owner.Openness.OPEN;
+import static dev.rangefence.cache.owner.Openness.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.cache.owner.Openness;
+import dev.rangefence.control.admin.Loading;
+import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.store.WriteResult;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A closed cluster opens once, and no server owns a range on older news than another's (I9). */
+class OpeningTest extends Story {
+  private static final Bytes SOURCE = Bytes.utf8("a backup");
+
+  private boolean closed = true;
+
+  @Override
+  boolean isFoundedClosed() {
+    return closed;
+  }
+
+  @Test
+  void itStaysClosedThroughRestartsOfEveryProcess() {
+    restore(cluster.group().end().index());
+    a.process.crash();
+    cluster.startOwner(a.name());
+    cluster.runFor(seconds(15));
+
+    assertThat(openness()).containsOnly(CLOSED);
+  }
+
+  @Test
+  void aServerThatRestartsAssumesNothingUntilItIsWelcomed() {
+    killControllers();
+    a.process.crash();
+
+    Owner restarted = cluster.startOwner(a.name());
+    cluster.runFor(seconds(1));
+
+    assertThat(restarted.agent.openness()).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void itOpensOnlyOnceStorageSaysSoAndThenForAllServers() {
+    mark(Loading.MARKS, SOURCE);
+    assertThatThrownBy(() -> cluster.await(cluster.admin.open())).hasMessageContaining("no record");
+    assertThat(openness()).containsOnly(CLOSED);
+
+    open();
+
+    assertThat(openness()).containsOnly(OPEN);
+    assertThatThrownBy(() -> cluster.await(cluster.admin.create(true)))
+        .hasMessageContaining("open");
+  }
+
+  @Test
+  void aServerThatMissedTheOpeningKnowsOfItFromItsNextWelcome() {
+    cutFromControllers(a);
+    cluster.runUntil(this::takenOver, seconds(10));
+    cluster.settle(seconds(10));
+    open();
+    assertThat(a.agent.openness()).isEqualTo(CLOSED);
+
+    cluster.world.wires().heal();
+    cluster.world.wires().holdAt("*", "*", LeaseMessage.Closed.class::isInstance);
+    cluster.runFor(seconds(2));
+
+    assertThat(a.agent.openness()).isEqualTo(OPEN);
+  }
+
+  @Test
+  void theNewsComesBeforeAnyLaterGrant() {
+    mark(Loading.MARKS, Loading.OPENED);
+    cluster.admin.open();
+    cluster.runUntil(() -> a.agent.openness() == OPEN, seconds(1));
+
+    cluster.admin.move(POSITION, b.name());
+    cluster.runUntil(() -> b.serves(POSITION), seconds(1));
+
+    assertThat(b.agent.openness()).isEqualTo(OPEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void rebuiltControllersKeepItClosedThoughStorageHasLostAllTabletsButOne(int kept) {
+    mark(marksOf(kept), SOURCE);
+
+    loseTheControllers();
+
+    assertThat(openness()).containsOnly(CLOSED);
+  }
+
+  @Test
+  void soTheyDoThoughNoLoaderHasWrittenAnything() {
+    loseTheControllers();
+
+    assertThat(openness()).containsOnly(CLOSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ofTheLastReleasesClustersTheyCloseOnlyOneThatIsHalfRestored(
+      boolean half, @TempDir Path disk) {
+    closed = false;
+    open(disk, settings());
+    mark(half ? marksOf(3) : List.of(), Bytes.utf8("unfinished"));
+
+    loseTheControllers();
+
+    assertThat(openness()).containsOnly(half ? CLOSED : OPEN);
+  }
+
+  @Test
+  void theyKeepItOpenThoughOnlyOneMarkSaysSo() {
+    mark(Loading.MARKS, SOURCE);
+    mark(Loading.MARKS.subList(0, 1), Loading.OPENED);
+    cluster.await(cluster.admin.open());
+
+    loseTheControllers();
+
+    assertThat(openness()).containsOnly(OPEN);
+  }
+
+  @Test
+  void controllersFromACopyOfJustBeforeTheOpeningGrantNothingUntilTheyKnowOfIt() {
+    cluster.runFor(seconds(3));
+    long copy = cluster.group().end().index();
+    open();
+    restore(copy);
+    CompletableFuture<Void> storageAnswers = new CompletableFuture<>();
+    cluster
+        .controllers
+        .keySet()
+        .forEach(name -> cluster.wires.get(name).keysAnswer = storageAnswers);
+    Owner newcomer = cluster.startOwner("cache-4");
+    cluster.runFor(seconds(10));
+    cluster.admin.move(POSITION, newcomer.name());
+    cluster.runFor(seconds(10));
+
+    assertThat(List.of(a, b, c)).allMatch(owner -> owner.agent.openness() == OPEN);
+    assertThat(newcomer.agent.openness()).isEqualTo(CLOSED);
+    assertThat(cluster.statusOf(newcomer).ranges()).isZero();
+
+    storageAnswers.complete(null);
+    cluster.runUntil(() -> newcomer.serves(POSITION), seconds(5));
+    assertThat(openness()).containsOnly(OPEN);
+  }
+
+  private void open() {
+    mark(Loading.MARKS, Loading.OPENED);
+    cluster.await(cluster.admin.open());
+  }
+
+  /** The servers restart too, so that they know only what the new controllers tell them. */
+  private void loseTheControllers() {
+    restore(0);
+    for (Owner owner : List.of(a, b, c)) {
+      owner.process.crash();
+      cluster.startOwner(owner.name());
+    }
+    cluster.await(cluster.admin.recover());
+    cluster.settle(seconds(10));
+  }
+
+  private List<Openness> openness() {
+    return cluster.owners.values().stream().map(owner -> owner.agent.openness()).toList();
+  }
+
+  private static List<Key> marksOf(int tablet) {
+    return Loading.MARKS.stream()
+        .filter(mark -> Wire.TABLETS.get(tablet).contains(mark.position()))
+        .toList();
+  }
+
+  private void mark(List<Key> marks, Bytes value) {
+    for (Key mark : marks) {
+      long position = mark.position();
+      cluster.runUntil(() -> cluster.takesWrites(position), seconds(5));
+      Owner owner = cluster.ownerAt(position);
+      Version version = owner.agent.nextVersion(owner.agent.tenureAt(position), position);
+      Wire store = cluster.wires.get(owner.name());
+      assertThat(cluster.await(owner.process.call(() -> store.write(mark, version, value))))
+          .isInstanceOf(WriteResult.Applied.class);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.rangefence.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.mutation.Mutant;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A cluster opens once, with one whole source, and does not without each part of rule I9. */
+class LoadsTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 60);
+  private static final int MAX_SEEDS = 300;
+
+  @BeforeAll
+  static void quiet() {
+    Simulate.silenceLogs();
+  }
+
+  @Test
+  void everySeedKeepsThePromises() {
+    assertThat(
+            LongStream.rangeClosed(1, SEEDS)
+                .parallel()
+                .mapToObj(seed ->
+                    Optional.ofNullable(Loads.failureOf(seed))
+                        .map(why -> "seed " + seed + ": " + why))
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
+  @Test
+  void withLoadersLetWriteAfterTheOpeningADeletedKeyComesBack() {
+    assertCaught(
+        "DELETES_LAST",
+        new Mutant("cache.keys.ClaimedWrite", "outlivesLoading", Mutant::returnFalse));
+  }
+
+  @Test
+  void withApplicationsLetInWhileItIsClosedTheyReadHalfALoad() {
+    assertCaught(
+        "application read",
+        new Mutant("cache.session.Permission", "touchesKeys", Mutant::returnFalse));
+  }
+
+  @Test
+  void soTheyDoInLinkedMode() {
+    assertCaught("application read", new Mutant("linked.LocalReads", "isOpen", Mutant::returnTrue));
+  }
+
+  @Test
+  void withStorageUnaskedARecoveryOpensHalfALoad() {
+    assertCaught(
+        "not one whole source",
+        Mutant.replacingCalls(
+            "controller.witness.Recovery", "installed", "noteLoad", LoadsTest::doneInstead));
+  }
+
+  @Test
+  void withTheUsualFirstTokensARecoveryOpensAClusterThatHasNoMarkYet() {
+    assertCaught(
+        "not one whole source",
+        Mutant.replacingCalls(
+            "controller.witness.StorageWitness",
+            "firstToken",
+            "closed",
+            code -> code.pop().iconst_0()));
+  }
+
+  @Test
+  void soItDoesOneThatHasNoTokenYetIfItTakesTheStorageForNew() {
+    assertCaught(
+        "not one whole source",
+        Mutant.replacingCalls(
+            "controller.witness.StorageWitness",
+            "judge",
+            "storageIsNew",
+            code -> code.pop().iconst_1()));
+  }
+
+  @Test
+  void withAnOldCopyOfTheControllersBelievedADeletedKeyComesBack() {
+    assertCaught(
+        "DELETES_LAST",
+        Mutant.replacingCalls(
+            "controller.leader.Opening", "whenConfirmed", "closed", code -> code.pop().iconst_0()));
+  }
+
+  @Test
+  void withAnySourceLetInTwoLoadersSpoilEachOther() {
+    assertCaught("cluster opens", new Mutant("load.Loader", "isOwn", Mutant::returnTrue));
+  }
+
+  private static void doneInstead(CodeBuilder code) {
+    ClassDesc future = CompletableFuture.class.describeConstable().orElseThrow();
+    code.invokestatic(
+        future, "completedFuture", MethodTypeDesc.of(future, ConstantDescs.CD_Object));
+  }
+
+  private static void assertCaught(String check, Mutant mutant) {
+    assertThat(
+            LongStream.rangeClosed(1, MAX_SEEDS)
+                .parallel()
+                .mapToObj(seed -> mutant.failureOf(Loads.class, seed))
+                .filter(Objects::nonNull)
+                .filter(failure -> failure.contains(check))
+                .findAny())
+        .as("a seed that fails with '" + check + "'")
+        .isPresent();
+  }
+}
