@@ -138,7 +138,9 @@ final class SimLink<M> implements Link<M> {
       return;
     }
     backlogBytes += bytes.length;
-    Runnable transmit = () -> out.carry(message, () -> requireNonNull(remote).take(call, bytes));
+    process.core().handle(bytes.length);
+    Runnable transmit =
+        () -> out.carry(message, bytes.length, () -> requireNonNull(remote).take(call, bytes));
     if (open) {
       transmit.run();
     } else {
@@ -149,6 +151,7 @@ final class SimLink<M> implements Link<M> {
   private void take(long call, byte[] bytes) {
     arrive(() -> {
       requireNonNull(remote).taken(bytes.length);
+      process.core().handle(bytes.length);
       receiver.onMessage(call, protocol.codec().decode(bytes));
     });
   }

@@ -61,13 +61,16 @@ final class SimLoop implements Loop {
   void wake() {
     if (!awake && !ready.isEmpty()) {
       awake = true;
-      world.after(world.random().nextInt(MAX_TASK_WAIT_NANOS), this::runOne);
+      long waitNanos = process.core().busyNanos() + world.random().nextInt(MAX_TASK_WAIT_NANOS);
+      world.after(waitNanos, this::runOne);
     }
   }
 
   private void runOne() {
     awake = false;
-    if (process.running()) {
+    if (process.core().busyNanos() > 0) {
+      wake();
+    } else if (process.running()) {
       world.runOn(this, ready.remove());
       wake();
     }

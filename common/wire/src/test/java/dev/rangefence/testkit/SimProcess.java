@@ -27,6 +27,7 @@ public final class SimProcess implements Network, Server {
 
   private final SimWorld world;
   private final SimClock clock;
+  private final SimCore core;
   private final List<SimLoop> loops = new ArrayList<>();
   private final Map<String, Served<?>> served = new HashMap<>();
   private final Set<SimLink<?>> links = new LinkedHashSet<>();
@@ -41,6 +42,7 @@ public final class SimProcess implements Network, Server {
     this.world = world;
     this.identity = Peer.trusted("simulated", name, role);
     this.clock = new SimClock(world);
+    this.core = new SimCore(world);
     loops.add(new SimLoop(world, this));
   }
 
@@ -68,6 +70,10 @@ public final class SimProcess implements Network, Server {
 
   public SimClock clock() {
     return clock;
+  }
+
+  public SimCore core() {
+    return core;
   }
 
   /** The process's first loop. */

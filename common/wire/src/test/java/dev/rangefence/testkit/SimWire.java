@@ -21,17 +21,21 @@ final class SimWire {
     this.to = to;
   }
 
-  void carry(Object message, Runnable arrival) {
+  void carry(Object message, int bytes, Runnable arrival) {
     trapped = trapped || world.wires().springs(from, to, message);
-    carry(arrival);
+    carry(bytes, arrival);
     if (trapped) {
       world.wires().stall(this);
     }
   }
 
   void carry(Runnable arrival) {
+    carry(0, arrival);
+  }
+
+  private void carry(int bytes, Runnable arrival) {
     if (!broken) {
-      long dueNanos = world.nowNanos() + world.wires().latencyNanos(from, to);
+      long dueNanos = world.nowNanos() + world.wires().latencyNanos(from, to, bytes);
       underWay.add(new Packet(dueNanos, trapped, arrival));
       pump();
     }

@@ -34,16 +34,18 @@ public final class SimWires {
   /** Where all of one process's messages take turns, coming and going. */
   private static final class Port {
     final long nanosPerMessage;
+    final double nanosPerByte;
     long freeAtNanos;
     long messages;
 
-    Port(long nanosPerMessage) {
+    Port(long nanosPerMessage, double nanosPerByte) {
       this.nanosPerMessage = nanosPerMessage;
+      this.nanosPerByte = nanosPerByte;
     }
 
-    long waitNanos(long nowNanos) {
+    long waitNanos(int bytes, long nowNanos) {
       messages++;
-      freeAtNanos = Math.max(freeAtNanos, nowNanos) + nanosPerMessage;
+      freeAtNanos = Math.max(freeAtNanos, nowNanos) + nanosPerMessage + (long) (nanosPerByte * bytes);
       return freeAtNanos - nowNanos;
     }
   }
@@ -97,7 +99,12 @@ public final class SimWires {
 
   /** Lets the one process of this name handle so many messages a second, in and out together. */
   public void limit(String name, int messagesPerSecond) {
-    ports.put(name, new Port(Duration.ofSeconds(1).toNanos() / messagesPerSecond));
+    ports.put(name, new Port(Duration.ofSeconds(1).toNanos() / messagesPerSecond, 0));
+  }
+
+  /** The same in bytes a second, in place of any {@link #limit}. */
+  public void limitBandwidth(String name, long bytesPerSecond) {
+    ports.put(name, new Port(0, 1e9 / bytesPerSecond));
   }
 
   /** How many messages the processes with a {@link #limit} have had in all. */
@@ -150,19 +157,19 @@ public final class SimWires {
     waiting.forEach(SimWire::pump);
   }
 
-  long latencyNanos(String from, String to) {
+  long latencyNanos(String from, String to, int bytes) {
     long nanos = world.random().nextInt(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS);
     for (Delay delay : delays) {
       if (delay.direction().covers(from, to)) {
         nanos += world.random().nextLong(delay.maxNanos() + 1);
       }
     }
-    return nanos + waitAtPort(from) + waitAtPort(to);
+    return nanos + waitAtPort(from, bytes) + waitAtPort(to, bytes);
   }
 
-  private long waitAtPort(String name) {
+  private long waitAtPort(String name, int bytes) {
     Port port = ports.get(name);
-    return port == null ? 0 : port.waitNanos(world.nowNanos());
+    return port == null ? 0 : port.waitNanos(bytes, world.nowNanos());
   }
 
   boolean held(String from, String to) {

@@ -58,6 +58,9 @@ final class SimCluster {
   final List<String> caches;
   Oracle oracle;
 
+  /** What it costs a storage node to read a row. */
+  long rowNanos;
+
   /** Never faulted. It may speak to storage, so it counts as a cache server. */
   final SimProcess observer;
 
@@ -343,7 +346,7 @@ final class SimCluster {
         new GroupContext(
             new WatchedConsensus(raft.start(member(process.name())), oracle),
             process,
-            MemoryEngine.OPENER,
+            _ -> new MemoryEngine(() -> process.core().spend(rowNanos)),
             process.newLoop(),
             new AdminClient(process, process.loop(), controllerAddresses())::takeFloor,
             64 << 10,

@@ -9,7 +9,6 @@ import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.AdminClient;
-import dev.rangefence.control.admin.RangeInfo;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -88,9 +87,7 @@ final class Fleet implements AutoCloseable {
                 ControllerSettings.defaults().withRanges(40 * shape.servers()).withSharder(false),
                 CacheSettings.defaults().withLoops(1).withMemoryBytes(256 << 20)));
     world.runFor(ofSeconds(10));
-    SimProcess operator = world.process("operator", Role.CLIENT);
-    admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
-    spreadRanges();
+    admin = Traffic.spreadRanges(cluster);
     clients = SimCluster.names("client", shape.clients()).stream().map(this::client).toList();
     load();
     world.wires().delay("client-*", "cache-*", ofMillis(2));
@@ -100,14 +97,6 @@ final class Fleet implements AutoCloseable {
     atRandom(queries, this::query);
     atRandom(queries * KEYS_PER_QUERY / 100, this::write);
     atRandom(shape.servers() / 12.0, () -> admin.move(random.nextLong(), any(cluster.caches)));
-  }
-
-  private void spreadRanges() {
-    List<RangeInfo> ranges = world.await(admin.ranges());
-    for (int i = 0; i < ranges.size(); i++) {
-      String owner = cluster.caches.get(i % shape.servers());
-      world.await(admin.move(ranges.get(i).interval().first(), owner));
-    }
   }
 
   private RangefenceClient client(String name) {

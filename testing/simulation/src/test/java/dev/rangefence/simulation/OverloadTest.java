@@ -1,5 +1,7 @@
 package dev.rangefence.simulation;
 
+import static dev.rangefence.simulation.Traffic.client;
+import static dev.rangefence.simulation.Traffic.offer;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,27 +57,6 @@ class OverloadTest {
     disk.close();
   }
 
-  private RangefenceClient client(String name) {
-    SimProcess process = cluster.newProcess(name, Role.CLIENT);
-    RangefenceClient client =
-        RangefenceClient.builder(cluster.caches.stream().map(SimWorld::addressOf).toList())
-            .loop(process.loop())
-            .network(process)
-            .build();
-    world.await(client.ready());
-    return client;
-  }
-
-  /** Schedules calls at a steady rate. The list fills as they are made. */
-  private <T> List<CompletableFuture<T>> offer(
-      int perSecond, int seconds, Supplier<CompletableFuture<T>> call) {
-    List<CompletableFuture<T>> calls = new ArrayList<>();
-    for (long i = 0; i < (long) perSecond * seconds; i++) {
-      world.after(i * 1_000_000_000 / perSecond, () -> calls.add(call.get()));
-    }
-    return calls;
-  }
-
   private CompletableFuture<WriteOutcome> write(RangefenceClient client, Duration timeout) {
     return client.write(Key.of("k" + keys++), VALUE, Condition.always(), timeout);
   }
@@ -86,11 +67,11 @@ class OverloadTest {
 
   @Test
   void aLightWriterLosesLittleBesideAFlood() {
-    RangefenceClient flooder = client("flooder");
-    RangefenceClient light = client("light");
+    RangefenceClient flooder = client(cluster, "flooder");
+    RangefenceClient light = client(cluster, "light");
     cluster.storage.forEach(name -> world.wires().limit(name, 1000));
-    offer(4000, 4, () -> write(flooder, ofSeconds(10)));
-    List<CompletableFuture<WriteOutcome>> writes = offer(25, 4, () -> write(light, ofMillis(300)));
+    offer(world, 4000, 4, () -> write(flooder, ofSeconds(10)));
+    List<CompletableFuture<WriteOutcome>> writes = offer(world, 25, 4, () -> write(light, ofMillis(300)));
 
     world.runFor(ofSeconds(5));
 
@@ -99,11 +80,11 @@ class OverloadTest {
 
   @Test
   void noWriteOfAnOverloadIsUnknown() {
-    List<RangefenceClient> flooders = List.of(client("patient"), client("hasty"));
+    List<RangefenceClient> flooders = List.of(client(cluster, "patient"), client(cluster, "hasty"));
     cluster.storage.forEach(name -> world.wires().limit(name, 1000));
-    offer(2000, 4, () -> write(flooders.getFirst(), ofSeconds(10)));
+    offer(world, 2000, 4, () -> write(flooders.getFirst(), ofSeconds(10)));
     List<CompletableFuture<WriteOutcome>> writes =
-        offer(2000, 4, () -> write(flooders.getLast(), ofMillis(300)));
+        offer(world, 2000, 4, () -> write(flooders.getLast(), ofMillis(300)));
 
     world.runFor(ofSeconds(6));
 

@@ -22,7 +22,17 @@ public final class MemoryEngine implements Engine {
   private record Image(List<Put> rows) {}
 
   private NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private final Runnable onRead;
   private int openViews;
+
+  public MemoryEngine() {
+    this(() -> {});
+  }
+
+  /** Runs {@code onRead} for each row that a view fetches by its key, so that it can cost time. */
+  public MemoryEngine(Runnable onRead) {
+    this.onRead = onRead;
+  }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
@@ -53,6 +63,7 @@ public final class MemoryEngine implements Engine {
     return new View() {
       @Override
       public byte @Nullable [] get(byte[] key) {
+        onRead.run();
         return seen.get(key);
       }
 
