@@ -38,8 +38,11 @@ public interface Store extends AutoCloseable {
   /** Reads a state that was current at some moment after this call (G8). */
   CompletableFuture<Stored> read(Key key);
 
-  /** Like {@link #read}, on the terms of {@link #stampsByLease}. */
-  default CompletableFuture<Stored> readByLease(Key key) {
+  /**
+   * Like {@link #read}, on the terms of {@link #stampsByLease}. Busy storage may refuse it as
+   * overloaded once {@code wantedNanos} have passed. An answer that comes later is still delivered.
+   */
+  default CompletableFuture<Stored> readByLease(Key key, long wantedNanos) {
     return read(key);
   }
 

@@ -27,8 +27,8 @@ public class ForwardingStore implements Store {
   }
 
   @Override
-  public CompletableFuture<Stored> readByLease(Key key) {
-    return real.readByLease(key);
+  public CompletableFuture<Stored> readByLease(Key key, long wantedNanos) {
+    return real.readByLease(key, wantedNanos);
   }
 
   @Override

@@ -23,33 +23,44 @@ public sealed interface Request extends CacheMessage {
    * @param smallOnly whether a value of {@link #LARGE_BYTES} or more is declined as {@link
    *     Refusal#LARGE}, so that the client can choose when it takes up the link
    * @param takesLeases whether the client would use a lease that it has not asked for (R5)
+   * @param timeoutMillis for how long the client will wait for some key of it, or {@link
+   *     #NO_TIMEOUT}. It only saves work, so it may start afresh when the request arrives
    */
   @Tag(1)
-  record Read(long mapEpoch, boolean backup, boolean smallOnly, boolean takesLeases, AskBatch asks)
+  record Read(long mapEpoch, boolean backup, boolean smallOnly, boolean takesLeases, AskBatch asks, int timeoutMillis)
       implements Request {
     public static final int LARGE_BYTES = 1 << 20;
 
-    /** By hand, as the derived codec boxes each component. The format is the same. */
+    public static final int NO_TIMEOUT = Integer.MAX_VALUE;
+
+    private static final int TIMEOUT_FIELD = 7;
+
+    /** By hand, for speed and for the optional field. */
     static final Codec<Read> CODEC =
         Codec.of(
-            (read, out) ->
+            (read, out) -> {
                 AskBatch.CODEC.write(
                     read.asks,
                     out.writeLong(read.mapEpoch)
                         .writeBoolean(read.backup)
                         .writeBoolean(read.smallOnly)
-                        .writeBoolean(read.takesLeases)),
+                        .writeBoolean(read.takesLeases));
+              if (read.timeoutMillis != NO_TIMEOUT) {
+                out.writeByte(TIMEOUT_FIELD).writeByte(Integer.BYTES).writeInt(read.timeoutMillis);
+              }
+            },
             in ->
                 new Read(
                     in.readLong(),
                     in.readBoolean(),
                     in.readBoolean(),
                     in.readBoolean(),
-                    AskBatch.CODEC.read(in)));
+                    AskBatch.CODEC.read(in),
+                    OpenEndedCodec.enterField(TIMEOUT_FIELD, Integer.BYTES, in) ? in.readInt() : NO_TIMEOUT));
 
-    /** A read that takes values of any size, and no lease unasked. */
+    /** A read that takes values of any size, and no lease unasked, and has no timeout. */
     public Read(long mapEpoch, boolean backup, AskBatch asks) {
-      this(mapEpoch, backup, false, false, asks);
+      this(mapEpoch, backup, false, false, asks, NO_TIMEOUT);
     }
   }
 

@@ -74,7 +74,7 @@ final class GatedStores implements Store.Opener {
       }
 
       @Override
-      public CompletableFuture<Stored> readByLease(Key key) {
+      public CompletableFuture<Stored> readByLease(Key key, long wantedNanos) {
         return read(key);
       }
 

@@ -48,6 +48,7 @@ final class RawClient implements Receiver<CacheMessage> {
   private boolean retrying;
   int sharedValues;
   boolean takesLeases;
+  int timeoutMillis = Request.Read.NO_TIMEOUT;
   boolean acknowledges = true;
   private final Clock serverClock;
   private final Link<CacheMessage> link;
@@ -113,7 +114,7 @@ final class RawClient implements Receiver<CacheMessage> {
       batch.markRetried();
     }
     send(
-        new Request.Read(mapEpoch, backup, false, takesLeases, batch),
+        new Request.Read(mapEpoch, backup, false, takesLeases, batch, timeoutMillis),
         reply -> {
           Reply.Answers frame = (Reply.Answers) reply;
           lastLeaseNanos = frame.leaseNanos();

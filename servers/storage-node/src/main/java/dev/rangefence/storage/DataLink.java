@@ -145,9 +145,12 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
     return new FromLeader(((FromLeader) answer).position(), new Later());
   }
 
+  /** Small values count for nothing, even if they share a reply. */
   private static long bytesOf(StorageMessage answer) {
     return switch (answer instanceof FromLeader led ? led.reply() : answer) {
       case Found(Stored stored) -> stored.valueBytes();
+      case StorageMessage.FoundEach found ->
+          found.valueBytes() > (long) LARGE_BYTES * found.stored().size() ? found.valueBytes() : 0;
       case Scanned(Page page) -> page.bytes();
       case StorageMessage.Listed(StampedPage listed) ->
           listed.page().entries().stream().mapToLong(row -> row.key().length()).sum();

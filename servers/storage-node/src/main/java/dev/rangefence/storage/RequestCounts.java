@@ -76,6 +76,8 @@ final class RequestCounts {
         }
       }
       case Read _ when reply instanceof StorageMessage.Found -> reads.increment();
+      case StorageMessage.ReadEach _ when reply instanceof StorageMessage.FoundEach found ->
+          reads.increment(found.stored().size());
       case ReadVersions _ when reply instanceof StorageMessage.Versions(List<Stamp> all) ->
           reads.increment(all.size());
       case StorageMessage.ListKeys _ when reply instanceof StorageMessage.Listed ->

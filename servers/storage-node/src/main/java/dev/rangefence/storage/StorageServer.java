@@ -94,6 +94,7 @@ public final class StorageServer {
     Function<Link<StorageMessage>, Receiver<StorageMessage>> accept =
         link -> new DataLink(link, context.network(), node.groups, node.counts, budgets);
     server.serve(StorageMessage.PROTOCOL, threads.links(), accept);
+    server.serve(StorageMessage.READS, threads.links(), accept);
     for (int lane = 0; lane < Lane.COUNT; lane++) {
       server.serve(Lane.protocol(lane), List.of(node.groups.loopOfLane(lane)), accept);
     }

@@ -172,7 +172,7 @@ final class Nemesis {
       case HOLD_ONE_WAY -> holdOneWay(pick(everybody), pick(everybody));
       case STALL_WRITE -> stall(Nemesis::isWrite);
       case STALL_READ_REPLY ->
-          stall(message -> message instanceof StorageMessage.FromLeader(_, StorageMessage.Found _));
+          stall(Nemesis::isValue);
       case CUT_OWNER_FROM_ONE_STORAGE_NODE -> holdOneWay(owner(), pick(cluster.storage));
       case REISSUE_TOKEN -> cluster.observer.run(() -> reissueToken(workload.focus()));
       case REPEAT_VERSION -> cluster.observer.run(() -> repeatVersion(workload.focus()));
@@ -418,5 +418,10 @@ final class Nemesis {
     return message instanceof Request.Write
         || (message instanceof StorageMessage.ToGroup sent
             && sent.request() instanceof StorageMessage.Apply);
+  }
+
+  private static boolean isValue(Object message) {
+    return message instanceof StorageMessage.FromLeader(_, StorageMessage.Reply reply)
+        && (reply instanceof StorageMessage.Found || reply instanceof StorageMessage.FoundEach);
   }
 }

@@ -1,5 +1,9 @@
 package dev.rangefence.store.replicated;
 
+import dev.rangefence.store.replicated.StorageMessage.ReadEach;
+import dev.rangefence.store.replicated.StorageMessage.FoundEach;
+import dev.rangefence.store.replicated.StorageMessage.Found;
+import dev.rangefence.store.Stored;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.CallFailure;
 import dev.rangefence.core.link.Caller;
@@ -61,12 +65,17 @@ final class GroupChannel implements LeaderSearch.Listener {
   private static final long PROBE_PAUSE_NANOS = Duration.ofMillis(75).toNanos();
   private static final long RELAYED_PROBE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** The connections to a leader: the first, and those of its two {@link Lane}s. */
+  record Callers(
+      Caller<StorageMessage> first, Caller<StorageMessage> lane, Caller<StorageMessage> reads) {}
+
   private record Attempt(PendingRequest pending, LeaderPath to, long sentNanos) {}
 
   private final int group;
   private final Loop loop;
   private final Caller<StorageMessage> caller;
   private final Lane lane;
+  private final Lane readLane;
   private final Witness witness;
   private final Listener listener;
   private final LeaderSearch search;
@@ -93,15 +102,15 @@ final class GroupChannel implements LeaderSearch.Listener {
   GroupChannel(
       int group,
       Loop loop,
-      Caller<StorageMessage> caller,
-      Caller<StorageMessage> laneCaller,
+      Callers callers,
       Witness witness,
       Listener listener) {
-    this.lane = new Lane(group, laneCaller, loop.clock());
+    this.lane = new Lane(group, callers.lane(), loop.clock());
+    this.readLane = new Lane(group, callers.reads(), loop.clock());
     this.witness = witness;
     this.group = group;
     this.loop = loop;
-    this.caller = caller;
+    this.caller = callers.first();
     this.listener = listener;
     this.search = new LeaderSearch(group, caller, loop.clock(), witness, this);
     this.probedNanos = loop.clock().nanos();
@@ -212,7 +221,9 @@ final class GroupChannel implements LeaderSearch.Listener {
     sendWrites(leader);
     while (!reads.isEmpty() && readsInFlight < MAX_READS_IN_FLIGHT) {
       readsInFlight++;
-      send(reads.remove(), leader);
+      PendingRequest read = reads.remove();
+      boolean withDeadline = read.isMiss() && readLane.isOpenTo(leader);
+      send(withDeadline ? PendingRequest.readTogether(List.of(read), loop.clock().nanos()) : read, leader);
     }
   }
 
@@ -233,7 +244,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private void send(PendingRequest pending, LeaderPath leader) {
     long id = ++lastAttempt;
     inFlight.put(id, new Attempt(pending, leader, loop.clock().nanos()));
-    (lane.carries(pending.request, leader) ? lane.caller : caller)
+    callerFor(pending, leader)
         .call(leader.member(), leader.wrap(new ToGroup(group, pending.request)), timeoutOf(pending))
         .whenComplete((reply, failure) -> {
           if (end(id)) {
@@ -243,11 +254,18 @@ final class GroupChannel implements LeaderSearch.Listener {
         });
   }
 
+  private Caller<StorageMessage> callerFor(PendingRequest pending, LeaderPath leader) {
+    if (pending.request instanceof ReadEach) {
+      return readLane.caller;
+    }
+    return lane.carries(pending.request, leader) ? lane.caller : caller;
+  }
+
   private static Duration timeoutOf(PendingRequest pending) {
     if (pending.isWrite()) {
       return WRITE_TIMEOUT;
     }
-    return pending.parts.isEmpty() ? CALL_TIMEOUT : INSTALLS_TIMEOUT;
+    return pending.request instanceof InstallEach ? INSTALLS_TIMEOUT : CALL_TIMEOUT;
   }
 
   private void hear(
@@ -263,6 +281,8 @@ final class GroupChannel implements LeaderSearch.Listener {
         for (int i = 0; i < results.size(); i++) {
           hearPart(pending.parts.get(i), results.get(i), from);
         }
+      } else if (pending.request instanceof ReadEach) {
+        hearReads(pending.parts, answer, from);
       } else if (!pending.parts.isEmpty()) {
         abandon(pending, true);
       } else if (!pending.reply.isDone()) {
@@ -270,12 +290,21 @@ final class GroupChannel implements LeaderSearch.Listener {
       }
     } else if (reply instanceof Shed shed && pending.parts.isEmpty()) {
       pending.reply.complete(shed); // The node had no memory for it, and so asked no group.
+    } else if (reply instanceof Shed shed && pending.request instanceof ReadEach) {
+      hearReads(pending.parts, shed, from);
     } else {
       search.doubt(from);
       lane.doubt();
+      readLane.doubt();
       abandon(
           pending,
           reply instanceof Standing || (failure != null && !CallFailure.mayHaveArrived(failure)));
+    }
+  }
+
+  private void hearReads(List<PendingRequest> parts, Reply answer, LeaderPath from) {
+    for (int i = 0; i < parts.size(); i++) {
+      listener.answered(parts.get(i), answer instanceof FoundEach(List<Stored> found) ? new Found(found.get(i)) : answer);
     }
   }
 

@@ -31,6 +31,7 @@ final class GroupRouter implements GroupChannel.Listener {
   private final Loop loop;
   private final Witness witness;
   private final Caller<StorageMessage> caller;
+  private final Caller<StorageMessage> reads;
   private final List<Caller<StorageMessage>> lanes;
   private final Map<Integer, GroupChannel> channels = new TreeMap<>();
   private int openRequests;
@@ -42,6 +43,7 @@ final class GroupRouter implements GroupChannel.Listener {
     this.witness = witness;
     this.loop = loop;
     this.caller = new Caller<>(network, StorageMessage.PROTOCOL, loop);
+    this.reads = new Caller<>(network, StorageMessage.READS, loop);
     this.lanes =
         IntStream.range(0, Lane.COUNT)
             .mapToObj(lane -> new Caller<>(network, Lane.protocol(lane), loop))
@@ -59,8 +61,10 @@ final class GroupRouter implements GroupChannel.Listener {
   }
 
   CompletableFuture<Reply> send(long position, Request request, long patienceNanos) {
-    PendingRequest pending =
-        new PendingRequest(position, request, loop.clock().nanos(), patienceNanos);
+    return send(new PendingRequest(position, request, loop.clock().nanos(), patienceNanos));
+  }
+
+  CompletableFuture<Reply> send(PendingRequest pending) {
     int bytes = pending.writeBytes();
     // Reads stop at half, so that a flood of misses cannot shut out writes and installs.
     int limit = pending.isRead() ? MAX_OPEN_REQUESTS / 2 : MAX_OPEN_REQUESTS;
@@ -112,6 +116,7 @@ final class GroupRouter implements GroupChannel.Listener {
     closed = true;
     routes.close();
     caller.close();
+    reads.close();
     lanes.forEach(Caller::close);
     channels.values().forEach(GroupChannel::handBack);
   }
@@ -152,6 +157,6 @@ final class GroupRouter implements GroupChannel.Listener {
   private GroupChannel channel(int group) {
     return channels.computeIfAbsent(
         group,
-        _ -> new GroupChannel(group, loop, caller, lanes.get(Lane.numberOf(group)), witness, this));
+        _ -> new GroupChannel(group, loop, new GroupChannel.Callers(caller, lanes.get(Lane.numberOf(group)), reads), witness, this));
   }
 }

@@ -1,5 +1,6 @@
 package dev.rangefence.store.replicated;
 
+import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Protocol;
@@ -15,19 +16,19 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A second connection to a group's leader, which ends on that group's own loop. Writes and
- * questions about marked keys (C5) go that way, which spares them a change of threads in each
- * direction. Reads of values do not, since copying those would hold up the group's commits.
+ * A further connection to a group's leader. One ends on that group's own loop. Writes and questions
+ * about marked keys (C5) go that way, which spares them a change of threads in each direction.
+ * Reads of values have {@link StorageMessage#READS another}, since copying those would hold up the
+ * group's commits.
  *
- * <p>Any connection can carry any request, so this bears only on speed. A lane is used only after
- * it has answered a probe, and until something is slow or fails.
+ * <p>The first connection can stand in for either, so this bears only on speed. A lane is used only
+ * after it has answered a probe, and until something is slow or fails.
  */
 public final class Lane {
   /** Groups whose numbers are this far apart share a loop, which a node's few seldom do. */
   public static final int COUNT = 8;
 
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
-  private static final long PROBE_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
   private static final List<Protocol<StorageMessage>> PROTOCOLS =
       IntStream.range(0, COUNT)
           .mapToObj(lane -> StorageMessage.PROTOCOL.named("storage-lane-" + lane))
@@ -37,10 +38,14 @@ public final class Lane {
 
   private final int group;
   private final Clock clock;
+
+  /** Each probe of a node that does not serve the lane costs it a handshake. */
+  private final Backoff probePause = new Backoff(PROBE_TIMEOUT, Duration.ofSeconds(16));
+
+  private @Nullable Address probed;
   private @Nullable Address openTo;
   private long nextProbeNanos;
 
-  /** {@code caller} must speak the protocol of the group's lane. */
   Lane(int group, Caller<StorageMessage> caller, Clock clock) {
     this.group = group;
     this.caller = caller;
@@ -60,8 +65,17 @@ public final class Lane {
   boolean carries(Request request, LeaderPath leader) {
     boolean urgent =
         request instanceof Apply || (request instanceof ReadVersions read && read.byLease());
-    if (!urgent || leader.relayed()) {
+    return urgent && isOpenTo(leader);
+  }
+
+  /** If it is not, it is tried. */
+  boolean isOpenTo(LeaderPath leader) {
+    if (leader.relayed()) {
       return false;
+    } else if (!leader.member().equals(probed)) {
+      probed = leader.member();
+      probePause.reset();
+      nextProbeNanos = clock.nanos();
     }
     boolean open = leader.member().equals(openTo);
     if (!open && clock.nanos() - nextProbeNanos >= 0) {
@@ -77,9 +91,13 @@ public final class Lane {
   /** A probe that times out also gets a dead connection replaced. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failure leaves the lane unused.
   private void probe(Address leader) {
-    nextProbeNanos = clock.nanos() + PROBE_PAUSE_NANOS;
+    nextProbeNanos = clock.nanos() + probePause.nextNanos();
     caller
         .call(leader, new ToGroup(group, new WhoLeads(0)), PROBE_TIMEOUT)
-        .thenRun(() -> openTo = leader);
+        .thenRun(() -> {
+          openTo = leader;
+          probePause.reset();
+          nextProbeNanos = clock.nanos() + probePause.nextNanos();
+        });
   }
 }

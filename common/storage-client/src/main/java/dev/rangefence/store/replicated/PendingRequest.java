@@ -1,5 +1,10 @@
 package dev.rangefence.store.replicated;
 
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import dev.rangefence.store.replicated.StorageMessage.ReadEach;
+import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
@@ -27,9 +32,10 @@ final class PendingRequest {
   private final int writeBytes;
   private final long deadlineNanos;
   private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofMillis(50));
+  private long wantedUntilNanos;
   private boolean retried;
 
-  /** The installs that this request carries, if it is an {@link InstallEach}. */
+  /** What this request carries, if it is an {@link InstallEach} or a {@link ReadEach}. */
   List<PendingRequest> parts = List.of();
 
   PendingRequest(long position, Request request, long nowNanos) {
@@ -42,6 +48,7 @@ final class PendingRequest {
     this.request = request;
     this.writeBytes = request instanceof Apply(Write write) ? write.cost() : 0;
     this.deadlineNanos = nowNanos + patienceNanos;
+    this.wantedUntilNanos = deadlineNanos;
   }
 
   static PendingRequest together(List<PendingRequest> installs, long nowNanos) {
@@ -52,6 +59,30 @@ final class PendingRequest {
     PendingRequest all = new PendingRequest(installs.getFirst().position, each, nowNanos);
     all.parts = installs;
     return all;
+  }
+
+  /** The message has the latest of the reads' deadlines. */
+  static PendingRequest readTogether(List<PendingRequest> reads, long nowNanos) {
+    List<Key> keys = new ArrayList<>(reads.size());
+    long wantedNanos = 0;
+    for (PendingRequest read : reads) {
+      keys.add(((Read) read.request).key());
+      wantedNanos = Math.max(wantedNanos, read.wantedUntilNanos - nowNanos);
+    }
+    Request each = new ReadEach(keys, (int) TimeUnit.NANOSECONDS.toMillis(wantedNanos));
+    PendingRequest all = new PendingRequest(reads.getFirst().position, each, nowNanos);
+    all.parts = reads;
+    return all;
+  }
+
+  /** Says that its caller stops waiting so long after making it, if that is early. */
+  void wantFor(long nanos) {
+    wantedUntilNanos = deadlineNanos - Math.max(0, patienceNanos - nanos);
+  }
+
+  /** Whether it reads values for a cache server, which keeps those to a window of its own. */
+  boolean isMiss() {
+    return request instanceof ReadEach || (request instanceof Read read && read.byLease());
   }
 
   boolean isWrite() {

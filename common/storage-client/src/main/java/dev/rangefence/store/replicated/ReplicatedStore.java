@@ -91,17 +91,20 @@ public final class ReplicatedStore implements Store {
 
   @Override
   public CompletableFuture<Stored> read(Key key) {
-    return read(new Read(key, false));
+    return read(new Read(key, false), Long.MAX_VALUE);
   }
 
   @Override
-  public CompletableFuture<Stored> readByLease(Key key) {
-    return read(new Read(key, true));
+  public CompletableFuture<Stored> readByLease(Key key, long wantedNanos) {
+    return read(new Read(key, true), wantedNanos);
   }
 
-  private CompletableFuture<Stored> read(Read request) {
+  private CompletableFuture<Stored> read(Read request, long wantedNanos) {
+    PendingRequest pending =
+        new PendingRequest(request.key().position(), request, loop.clock().nanos());
+    pending.wantFor(wantedNanos);
     return router
-        .send(request.key().position(), request)
+        .send(pending)
         .thenApply(reply -> expect(Found.class, reply).stored());
   }
 

@@ -35,6 +35,12 @@ public sealed interface StorageMessage {
       Protocol.of("storage", 3, StorageMessage.class, Role.CACHE, Role.CONTROLLER, Role.STORAGE)
           .servedBy(Role.STORAGE);
 
+  /**
+   * A connection for {@link ReadEach}, so that values hold up nothing else. Release 0.3 serves
+   * neither this protocol nor that request, so its nodes are asked with {@link Read}.
+   */
+  Protocol<StorageMessage> READS = PROTOCOL.named("storage-reads");
+
   @Tag(0)
   record ToGroup(int group, Request request) implements StorageMessage {}
 
@@ -76,6 +82,22 @@ public sealed interface StorageMessage {
    */
   @Tag(1)
   record Read(Key key, boolean byLease) implements Request {}
+
+  /**
+   * Independent reads by lease that share a message.
+   *
+   * @param timeoutMillis for how long somebody will wait for an answer. It only saves work, so it
+   *     does no harm that it starts afresh when the message arrives
+   */
+  @Tag(24)
+  record ReadEach(@AtMost(Limits.MAX_KEYS_PER_READ) List<Key> keys, int timeoutMillis)
+      implements Request {
+    public ReadEach {
+      if (keys.isEmpty()) {
+        throw new IllegalArgumentException("a read names a key");
+      }
+    }
+  }
 
   /**
    * @param byLease whether the leader may answer on its lease, with no quorum (G14)
@@ -139,6 +161,18 @@ public sealed interface StorageMessage {
 
   @Tag(1)
   record Found(Stored stored) implements Reply {}
+
+  /** Answers the first key of a {@link ReadEach}, and as many more as make a page. */
+  @Tag(24)
+  record FoundEach(List<Stored> stored) implements Reply {
+    public long valueBytes() {
+      long bytes = 0;
+      for (Stored each : stored) {
+        bytes += each.valueBytes();
+      }
+      return bytes;
+    }
+  }
 
   @Tag(2)
   record Versions(List<Stamp> stamps) implements Reply {}

@@ -39,8 +39,8 @@ final class GroupChannelTest implements GroupChannel.Listener {
       new GroupChannel(
           1,
           cache.loop(),
-          new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
-          new Caller<>(cache, LANE, cache.loop()),
+          new GroupChannel.Callers(new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
+          new Caller<>(cache, LANE, cache.loop()), new Caller<>(cache, StorageMessage.READS, cache.loop())),
           new Witness(),
           this);
   private boolean laneIsSilent;

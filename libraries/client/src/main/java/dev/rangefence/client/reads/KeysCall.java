@@ -10,6 +10,7 @@ import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Counters;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.reads.Reads.Want;
+import java.util.concurrent.TimeUnit;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Limits;
@@ -60,6 +61,9 @@ public final class KeysCall extends Call {
   private int sharers;
   private @Nullable Query<?> lastQuery;
 
+  /** The latest of its queries' deadlines. */
+  private long deadlineNanos;
+
   /** If it asks for one large value in its turn, how long that was said to be. */
   private int largeLength;
 
@@ -103,6 +107,9 @@ public final class KeysCall extends Call {
       lastQuery = query;
       queries++;
       joinedNanos = query.startNanos();
+      if (wants.isEmpty() || query.deadlineNanos - deadlineNanos > 0) {
+        deadlineNanos = query.deadlineNanos;
+      }
     }
     int bucket = key.hashCode() & (LAST_INDEXES - 1);
     int same = scratch.lastIndexes[bucket];
@@ -177,7 +184,8 @@ public final class KeysCall extends Call {
     source = new Source(connection.number(), reads.router().opened());
     // A backup that stands in would have to read a declined value from storage again.
     boolean smallOnly = backup ? !responsible : largeLength == 0;
-    return new Request.Read(mapEpoch, backup, smallOnly, !backup && copies.takesLeases(), asks);
+    long leftMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - reads.clock().nanos()) + 1;
+    return new Request.Read(mapEpoch, backup, smallOnly, !backup && copies.takesLeases(), asks, (int) Math.min(Request.Read.NO_TIMEOUT, leftMillis));
   }
 
   @Override

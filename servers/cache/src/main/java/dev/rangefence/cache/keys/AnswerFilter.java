@@ -19,6 +19,11 @@ interface AnswerFilter {
       }
 
       @Override
+      public long nanosLeft(long nowNanos) {
+        return reader.nanosLeft(nowNanos);
+      }
+
+      @Override
       public void waitsFor(Trace.Wait wait) {
         reader.waitsFor(wait);
       }

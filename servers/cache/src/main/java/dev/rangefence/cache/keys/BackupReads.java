@@ -103,6 +103,11 @@ final class BackupReads {
     }
 
     @Override
+  public long nanosLeft(long nowNanos) {
+    return Math.max(Reader.nanosLeft(rounds.sent, nowNanos), Reader.nanosLeft(rounds.gathering, nowNanos));
+  }
+
+  @Override
     public boolean isWanted() {
       return !answered;
     }

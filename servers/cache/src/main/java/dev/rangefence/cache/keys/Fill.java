@@ -39,6 +39,11 @@ final class Fill implements ReadBudget.Read {
   }
 
   @Override
+  public long nanosLeft(long nowNanos) {
+    return Reader.nanosLeft(readers, nowNanos);
+  }
+
+  @Override
   public void found(Stored stored) {
     // Past its lease, a tenure may look unbroken although another owner has just written the key.
     long sinceNanos =

@@ -156,6 +156,11 @@ final class Mark {
     }
 
     @Override
+  public long nanosLeft(long nowNanos) {
+    return Reader.nanosLeft(readers, nowNanos);
+  }
+
+  @Override
     public boolean isWanted() {
       return questions.contains(this);
     }

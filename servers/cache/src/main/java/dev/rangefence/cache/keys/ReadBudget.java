@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +32,9 @@ final class ReadBudget {
 
     void declined(Decline why);
 
+    /** For how much longer somebody waits for it. */
+    long nanosLeft(long nowNanos);
+
     /** Called just before the read is sent. */
     default void sending() {}
 
@@ -44,7 +47,7 @@ final class ReadBudget {
   private record Queued(Key key, Read read, long sinceNanos) {}
 
   private final Loop loop;
-  private final Function<Key, CompletableFuture<Stored>> storage;
+  private final BiFunction<Key, Long, CompletableFuture<Stored>> storage;
   private final MissGate gate;
   private final Counters counters;
   private final LongConsumer onStorageFailure;
@@ -53,7 +56,7 @@ final class ReadBudget {
 
   ReadBudget(
       Loop loop,
-      Function<Key, CompletableFuture<Stored>> storage,
+      BiFunction<Key, Long, CompletableFuture<Stored>> storage,
       int places,
       MissGate gate,
       Counters counters,
@@ -111,7 +114,7 @@ final class ReadBudget {
       counters.add(Count.STORAGE_READS);
       stall = loop.schedule(STALLED_NANOS, this::leavePlace);
       read.sending();
-      Futures.whenDone(storage.apply(key), loop, this::finish);
+      Futures.whenDone(storage.apply(key, read.nanosLeft(loop.clock().nanos())), loop, this::finish);
     }
 
     private void finish(@Nullable Stored stored, @Nullable Throwable failure) {

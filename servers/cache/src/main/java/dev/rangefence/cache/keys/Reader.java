@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys;
 
+import java.util.List;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
@@ -11,6 +12,20 @@ public interface Reader {
    */
   default Version held() {
     return Version.ABSENT;
+  }
+
+  /** For how much longer its caller will wait. */
+  default long nanosLeft(long nowNanos) {
+    return Long.MAX_VALUE;
+  }
+
+  /** The time for which any of {@code readers} will wait, or zero. */
+  static long nanosLeft(List<Reader> readers, long nowNanos) {
+    long nanos = 0;
+    for (Reader reader : readers) {
+      nanos = Math.max(nanos, reader.nanosLeft(nowNanos));
+    }
+    return nanos;
   }
 
   /** Says why the answer will take a while. The last word counts. */

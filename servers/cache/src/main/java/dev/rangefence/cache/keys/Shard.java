@@ -17,7 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,7 @@ final class Shard {
   }
 
   private ReadBudget budget(
-      Function<Key, CompletableFuture<Stored>> storage, int places, MissGate gate) {
+      BiFunction<Key, Long, CompletableFuture<Stored>> storage, int places, MissGate gate) {
     return new ReadBudget(
         loop, storage, places, gate, shared.counters(), shared.ownership()::storageFailed);
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import java.util.concurrent.TimeUnit;
 import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Hits;
@@ -337,6 +338,11 @@ final class ReadCall {
     @Override
     public Version held() {
       return new Version(heldVersion);
+    }
+
+    @Override
+    public long nanosLeft(long nowNanos) {
+      return TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()) - (nowNanos - startNanos);
     }
 
     @Override

@@ -124,15 +124,17 @@ public final class Group {
       heed(promisedTerm);
       return completedFuture(standing(replica().leading()));
     }
-    return onLoop(() -> serve(request).thenApply(this::withPosition));
+    long arrivedNanos = loop.clock().nanos();
+    return onLoop(() -> serve(request, arrivedNanos).thenApply(this::withPosition));
   }
 
-  private CompletableFuture<Reply> serve(Request request) {
+  private CompletableFuture<Reply> serve(Request request, long arrivedNanos) {
     Leading now = leading;
     return now == null
         ? completedFuture(standing(false))
         : switch (request) {
-          case Read read -> now.reads().read(read);
+          case Read read -> now.reads().read(read, arrivedNanos);
+          case StorageMessage.ReadEach each -> now.reads().readEach(each, arrivedNanos);
           case ReadVersions read -> now.reads().versions(read);
           case Scan scan -> now.reads().scan(scan);
           case ListKeys list -> now.reads().list(list);

@@ -1,5 +1,6 @@
 package dev.rangefence.storage.group;
 
+import dev.rangefence.store.replicated.StorageMessage.FoundEach;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
@@ -76,6 +77,7 @@ final class HeldReplies {
   private static long bytesOf(Reply reply) {
     return switch (reply) {
       case Found(Stored(_, Bytes value)) when value != null -> value.length();
+      case FoundEach found -> found.valueBytes();
       case Scanned _ -> Page.TARGET_BYTES;
       default -> 0;
     };

@@ -1,5 +1,10 @@
 package dev.rangefence.storage.group;
 
+import dev.rangefence.store.replicated.StorageMessage.ReadEach;
+import dev.rangefence.store.replicated.StorageMessage.FoundEach;
+import dev.rangefence.store.Stored;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
@@ -45,12 +50,25 @@ import org.jspecify.annotations.Nullable;
  * report a key absent that it merely has not heard of. An owner's question may let the leader's
  * lease stand in for the barrier (G14). A reply that shows records goes through {@link
  * HeldReplies}.
+ *
+ * <p>The queue for the reading threads is bounded in time, however many callers there are. While it
+ * stands, reads of values and pages are refused at once. Versions and scans are let in, since their
+ * callers ask for few at a time, and a refused version costs a value later. No thread is given a
+ * read whose caller has stopped waiting.
  */
 final class QuorumReads {
   private static final int MAX_OPEN_KEYS = 16_384;
 
+  /** Twice the delay that cache servers aim at, so that they seldom need to be refused. */
+  private static final long STANDING_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** For how long a store waits for an answer, if it does not say. */
+  private static final long USUAL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final Reply OVERLOADED = new Shed(WriteResult.Reason.OVERLOADED);
+
   /**
-   * Reads that share a view and a thread. A few at a time, as any of them may wait for the disk.
+   * Keys that share a view and a thread. A few at a time, as any of them may wait for the disk.
    */
   private static final int CHUNK = 16;
 
@@ -66,7 +84,15 @@ final class QuorumReads {
       LongSupplier shown,
       boolean brief,
       Supplier<Function<Records, Reply>> plan,
+      Wait stay,
       CompletableFuture<Reply> reply) {}
+
+  /** When a read reached this node, and for how long after that its answer is of use. */
+  private record Wait(long sinceNanos, long timeoutNanos) {
+    boolean isOver(long nowNanos) {
+      return nowNanos - sinceNanos > timeoutNanos;
+    }
+  }
 
   private record Job(Open open, long shown, Function<Records, Reply> work) {}
 
@@ -87,12 +113,33 @@ final class QuorumReads {
                 tablets.stream().collect(toMap(tablet -> tablet, records::highestToken))));
   }
 
-  CompletableFuture<Reply> read(Read read) {
-    return admit(
+  CompletableFuture<Reply> read(Read read, long arrivedNanos) {
+    return admitUnlessStanding(
         List.of(read.key().position()),
-        false,
         read.byLease(),
+        new Wait(arrivedNanos, USUAL_TIMEOUT_NANOS),
         () -> records -> new Found(records.read(read.key())));
+  }
+
+  /**
+   * A value fills the cache even if its reader has left. So a short timeout counts only once the
+   * queue stands, and a caller may take any refusal for a sign of overload.
+   */
+  CompletableFuture<Reply> readEach(ReadEach each, long arrivedNanos) {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(each.timeoutMillis());
+    return admitUnlessStanding(
+        each.keys().stream().map(Key::position).toList(),
+        true,
+        new Wait(arrivedNanos, Math.max(STANDING_NANOS, timeoutNanos)),
+        () -> records -> readPageOf(each.keys(), records));
+  }
+
+  private static Reply readPageOf(List<Key> keys, Records records) {
+    List<Stored> found = new ArrayList<>(keys.size());
+    do {
+      found.add(records.read(keys.get(found.size())));
+    } while (found.size() < keys.size() && records.valueBytesRead() < Page.TARGET_BYTES);
+    return new FoundEach(found);
   }
 
   CompletableFuture<Reply> versions(ReadVersions read) {
@@ -100,6 +147,7 @@ final class QuorumReads {
         read.keys().stream().map(Key::position).toList(),
         read.keys().size() <= MAX_BRIEF_KEYS,
         read.byLease(),
+        usualWait(),
         () -> {
           List<Key> keys = read.keys();
           List<Token> guards = keys.stream().map(this::guardOf).toList();
@@ -116,10 +164,10 @@ final class QuorumReads {
   }
 
   CompletableFuture<Reply> list(ListKeys list) {
-    return admit(
+    return admitUnlessStanding(
         List.of(list.prefix().position()),
         false,
-        false,
+        usualWait(),
         () -> {
           Token guard = guardOf(list.prefix());
           return records ->
@@ -171,7 +219,7 @@ final class QuorumReads {
           return _ -> reply;
         };
     return admit(
-        new Open(List.of(position), () -> 0, true, plan, new CompletableFuture<>()),
+        new Open(List.of(position), () -> 0, true, plan, usualWait(), new CompletableFuture<>()),
         false,
         2 * MAX_OPEN_KEYS);
   }
@@ -194,9 +242,21 @@ final class QuorumReads {
   private CompletableFuture<Reply> admit(
       long position, LongSupplier shown, Supplier<Function<Records, Reply>> plan) {
     return admit(
-        new Open(List.of(position), shown, false, plan, new CompletableFuture<>()),
+        new Open(List.of(position), shown, false, plan, usualWait(), new CompletableFuture<>()),
         false,
         MAX_OPEN_KEYS);
+  }
+
+  private Wait usualWait() {
+    return new Wait(term.loop.clock().nanos(), USUAL_TIMEOUT_NANOS);
+  }
+
+  private CompletableFuture<Reply> admitUnlessStanding(
+      List<Long> positions, boolean byLease, Wait stay, Supplier<Function<Records, Reply>> plan) {
+    Open head = confirmed.peek();
+    return head != null && term.loop.clock().nanos() - head.stay().sinceNanos() > STANDING_NANOS
+        ? completedFuture(OVERLOADED)
+        : admit(positions, false, byLease, stay, plan);
   }
 
   /**
@@ -208,16 +268,17 @@ final class QuorumReads {
       List<Long> positions,
       boolean brief,
       boolean byLease,
+      Wait stay,
       Supplier<Function<Records, Reply>> plan) {
     LongSupplier shown = () -> term.unrecorded().behind(positions);
     return admit(
-        new Open(positions, shown, brief, plan, new CompletableFuture<>()), byLease, MAX_OPEN_KEYS);
+        new Open(positions, shown, brief, plan, stay, new CompletableFuture<>()), byLease, MAX_OPEN_KEYS);
   }
 
   private CompletableFuture<Reply> admit(Open open, boolean byLease, int maxOpenKeys) {
     List<Long> positions = open.positions();
     if (openKeys + positions.size() > maxOpenKeys) {
-      return completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
+      return completedFuture(OVERLOADED);
     }
     openKeys += positions.size();
     if (byLease && term.replica.leadsByLease()) {
@@ -261,11 +322,14 @@ final class QuorumReads {
 
   private void startChunks() {
     while (runningChunks < MAX_RUNNING_CHUNKS && !confirmed.isEmpty()) {
+      long nowNanos = term.loop.clock().nanos();
       List<Job> chunk = new ArrayList<>();
-      while (chunk.size() < CHUNK && !confirmed.isEmpty()) {
+      int keys = 0;
+      while (keys < CHUNK && !confirmed.isEmpty()) {
         Open open = confirmed.remove();
-        Reply refusal = refusal(open);
+        Reply refusal = open.stay().isOver(nowNanos) ? OVERLOADED : refusal(open);
         if (refusal == null) {
+          keys += open.positions().size();
           chunk.add(new Job(open, open.shown().getAsLong(), open.plan().get()));
         } else {
           open.reply().complete(refusal);

@@ -86,7 +86,7 @@ final class StoreLoad {
   private CompletableFuture<Void> read(int key) {
     busy.set(key);
     return store
-        .readByLease(key(key))
+        .readByLease(key(key), Long.MAX_VALUE)
         .whenComplete((_, _) -> busy.clear(key))
         .thenAccept(found -> wrongReads += found.equals(expected(key, applied[key])) ? 0 : 1);
   }
