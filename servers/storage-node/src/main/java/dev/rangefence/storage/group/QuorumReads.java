@@ -253,8 +253,9 @@ final class QuorumReads {
 
   private CompletableFuture<Reply> admitUnlessStanding(
       List<Long> positions, boolean byLease, Wait stay, Supplier<Function<Records, Reply>> plan) {
-    Open head = confirmed.peek();
-    return head != null && term.loop.clock().nanos() - head.stay().sinceNanos() > STANDING_NANOS
+    // With no queue for the threads, it may itself have stood in one for the group's loop.
+    Wait longest = confirmed.isEmpty() ? stay : confirmed.element().stay();
+    return term.loop.clock().nanos() - longest.sinceNanos() > STANDING_NANOS
         ? completedFuture(OVERLOADED)
         : admit(positions, false, byLease, stay, plan);
   }
