@@ -139,6 +139,11 @@ public interface Store extends AutoCloseable {
     return intervals.isEmpty() ? List.of() : List.of(intervals);
   }
 
+  /** Names the share of {@link #byGroup} that has {@code position}, alike in all of a process. */
+  default int groupOf(long position) {
+    return 0;
+  }
+
   /** Reads the next few records, in the order of their keys. A whole scan is not a snapshot. */
   CompletableFuture<Page> scan(Cursor cursor);
 

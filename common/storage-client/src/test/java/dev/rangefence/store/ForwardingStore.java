@@ -93,6 +93,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public int groupOf(long position) {
+    return real.groupOf(position);
+  }
+
+  @Override
   public CompletableFuture<Page> scan(Cursor cursor) {
     return real.scan(cursor);
   }

@@ -74,7 +74,7 @@ final class OwnReads {
     StackRoom.require();
     Read read = new Read(shards, keys.size());
     open.put(read.number, read);
-    if (closed || open.size() > MAX_OPEN || shards.gate().isClosed()) {
+    if (closed || open.size() > MAX_OPEN || shards.mayBeOverloaded()) {
       read.end(null);
     } else {
       for (int index = 0; index < keys.size(); index++) {

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that one store has with one group. A request waits here until a leader is known, and
- * a read or a write also until there is room for it, so that no store can flood storage.
+ * a read or a write also until there is room for it, so that no store can flood storage. A miss
+ * does not wait for room, since it has a permit from its server's window.
  *
  * <p>While a request is slow and the leader answers none, the search for one goes on beside it. So
  * a successor is found as soon as it is elected, with no wait for the old leader's requests to time
@@ -87,7 +88,8 @@ final class GroupChannel implements LeaderSearch.Listener {
   private final Deque<PendingRequest> hurried = new ArrayDeque<>();
 
   private final Deque<PendingRequest> reads = new ArrayDeque<>();
-  private final List<Deque<PendingRequest>> queues = List.of(installs, writes, hurried, reads);
+  private final Deque<PendingRequest> misses = new ArrayDeque<>();
+  private final List<Deque<PendingRequest>> queues = List.of(installs, writes, hurried, reads, misses);
   private final Map<Long, Attempt> inFlight = new LinkedHashMap<>();
   private long lastAttempt;
   private int readsInFlight;
@@ -127,7 +129,7 @@ final class GroupChannel implements LeaderSearch.Listener {
       window.hurry(pending.patienceNanos, loop.clock().nanos());
     }
     if (pending.isRead() || pending.isWrite()) {
-      (pending.isRead() ? reads : pending.isHurried() ? hurried : writes).add(pending);
+      (pending.isMiss() ? misses : pending.isRead() ? reads : pending.isHurried() ? hurried : writes).add(pending);
       flush();
       return;
     }
@@ -221,9 +223,11 @@ final class GroupChannel implements LeaderSearch.Listener {
     sendWrites(leader);
     while (!reads.isEmpty() && readsInFlight < MAX_READS_IN_FLIGHT) {
       readsInFlight++;
-      PendingRequest read = reads.remove();
-      boolean withDeadline = read.isMiss() && readLane.isOpenTo(leader);
-      send(withDeadline ? PendingRequest.readTogether(List.of(read), loop.clock().nanos()) : read, leader);
+      send(reads.remove(), leader);
+    }
+    while (!misses.isEmpty()) {
+      PendingRequest read = misses.remove();
+      send(readLane.isOpenTo(leader) ? PendingRequest.readTogether(List.of(read), loop.clock().nanos()) : read, leader);
     }
   }
 
@@ -371,7 +375,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   /** Returns false if the attempt had been given up already. */
   private boolean end(long id) {
     Attempt attempt = inFlight.remove(id);
-    if (attempt != null && attempt.pending().isRead()) {
+    if (attempt != null && attempt.pending().isRead() && !attempt.pending().isMiss()) {
       readsInFlight--;
     } else if (attempt != null && attempt.pending().isWrite()) {
       window.ended(attempt.pending().writeBytes(), attempt.sentNanos(), loop.clock().nanos());

@@ -161,8 +161,7 @@ public final class ReplicatedStore implements Store {
     List<List<Key>> parts = new ArrayList<>(1);
     Map<Integer, List<Key>> latest = new HashMap<>();
     for (Key key : keys) {
-      TabletRoute route = router.routes.directory.at(key.position());
-      int group = route == null ? -1 : route.group();
+      int group = groupOf(key.position());
       List<Key> part = latest.get(group);
       if (part == null || part.size() == Limits.MAX_KEYS_PER_READ) {
         part = new ArrayList<>();
@@ -281,6 +280,12 @@ public final class ReplicatedStore implements Store {
   @Override
   public List<List<Interval>> byGroup(List<Interval> intervals) {
     return router.routes.directory.byGroup(intervals);
+  }
+
+  @Override
+  public int groupOf(long position) {
+    TabletRoute route = router.routes.directory.at(position);
+    return route == null ? -1 : route.group();
   }
 
   @Override

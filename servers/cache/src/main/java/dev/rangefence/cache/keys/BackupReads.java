@@ -37,11 +37,11 @@ final class BackupReads {
   private static final long CHECK_GAP_NANOS = 5_000_000;
 
   private final Shard shard;
-  private final ReadBudget values;
+  private final ReadQueues values;
   private final VersionChecks versions;
   private final Map<Key, Rounds> byKey = new HashMap<>();
 
-  BackupReads(Shard shard, ReadBudget values) {
+  BackupReads(Shard shard, ReadQueues values) {
     this.shard = shard;
     this.values = values;
     this.versions = new VersionChecks(shard, CONCURRENT_CHECKS, CHECK_GAP_NANOS);
@@ -64,7 +64,7 @@ final class BackupReads {
    * A question for the version, then if need be one for the value. A version that comes late counts
    * only until the second question leaves, since further readers join then.
    */
-  private final class Round implements VersionChecks.Check, ReadBudget.Read {
+  private final class Round implements VersionChecks.Check, StorageRead {
     private final Rounds rounds;
     private boolean valueQueued;
     private boolean answered;

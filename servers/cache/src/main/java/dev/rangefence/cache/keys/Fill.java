@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * write is sent, so what it returns was current when each of them arrived, or is newer. That is
  * enough to answer them, but not to make an entry.
  */
-final class Fill implements ReadBudget.Read {
+final class Fill implements StorageRead {
   private final KeyState state;
   private final List<Reader> readers = new ArrayList<>(2);
   private boolean overlapped;

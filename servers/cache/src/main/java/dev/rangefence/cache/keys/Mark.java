@@ -127,7 +127,7 @@ final class Mark {
   }
 
   /** One question to storage. Its answer also serves the readers of the earlier ones. */
-  private final class Question implements VersionChecks.Check, ReadBudget.Read {
+  private final class Question implements VersionChecks.Check, StorageRead {
     private final List<Reader> readers = new ArrayList<>(2);
     private boolean asked;
     private boolean sent;

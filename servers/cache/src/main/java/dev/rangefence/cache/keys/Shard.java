@@ -16,8 +16,6 @@ import dev.rangefence.store.Stored;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +23,6 @@ import org.jspecify.annotations.Nullable;
  * the server is serving that key, and to storage if not (C2). On that loop only.
  */
 final class Shard {
-  private static final int CONCURRENT_FILLS = 128;
-
-  /** Few, so that the readers of a dead server's ranges don't slow storage for everyone else. */
-  private static final int CONCURRENT_BACKUP_READS = 32;
-
   private final Shared shared;
   private final Loop loop;
   private final Store store;
@@ -38,7 +31,7 @@ final class Shard {
   private final RecentWrites recentWrites;
   private final Sightings sightings;
   private final Hints hints = new Hints(this);
-  private final ReadBudget fills;
+  private final ReadQueues fills;
   private final BackupReads backupReads;
   private final Overlaps overlaps;
   private final StalledMisses misses;
@@ -57,7 +50,7 @@ final class Shard {
       long keySetBytes,
       ListingMemory listingMemory,
       WriteGate writeGate,
-      MissGate missGate) {
+      ReadWindows windows) {
     this.writeGate = writeGate;
     this.shared = shared;
     this.loop = loop;
@@ -67,18 +60,12 @@ final class Shard {
     this.keySetLoader = new KeySetLoader(this, shared.keySets(), keySetBytes);
     this.recentWrites = new RecentWrites(loop.clock());
     this.sightings = new Sightings(loop.clock());
-    this.fills = budget(store::readByLease, CONCURRENT_FILLS, missGate);
+    this.fills = new ReadQueues(this, windows, false);
     this.backupReads =
-        new BackupReads(this, budget(store::readByLease, CONCURRENT_BACKUP_READS, missGate));
+        new BackupReads(this, new ReadQueues(this, windows, true));
     this.overlaps = new Overlaps(this);
     this.misses = new StalledMisses(loop, shared.ownership());
     this.listings = new Listings(this, listingMemory);
-  }
-
-  private ReadBudget budget(
-      BiFunction<Key, Long, CompletableFuture<Stored>> storage, int places, MissGate gate) {
-    return new ReadBudget(
-        loop, storage, places, gate, shared.counters(), shared.ownership()::storageFailed);
   }
 
   void read(Key key, Reader reader) {
@@ -235,7 +222,7 @@ final class Shard {
     return hints;
   }
 
-  ReadBudget fills() {
+  ReadQueues fills() {
     return fills;
   }
 

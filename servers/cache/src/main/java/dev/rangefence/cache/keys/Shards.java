@@ -1,5 +1,7 @@
 package dev.rangefence.cache.keys;
 
+import java.util.function.LongPredicate;
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
@@ -30,6 +32,7 @@ import java.util.stream.IntStream;
  */
 public final class Shards {
   private static final int OVERHEAD_BYTES_PER_KEY = 1024;
+  private static final int MAX_WAITING_READERS = 65_536;
 
   /** How much more a write or a page costs a server than a hit does, for the sharder. */
   private static final int WRITE_LOAD = 16;
@@ -42,8 +45,9 @@ public final class Shards {
 
   private final Shared shared;
   private final List<Shard> shards = new ArrayList<>();
-  private final MissGate gate;
-  private final AnswerFilter leavingGate = new LeavingGate();
+  private final ReadWindows windows;
+  private final AtomicInteger waitingReaders = new AtomicInteger();
+  private final AnswerFilter leaving = new Leaving();
   private final MemoryBudget lateValues = MemoryBudget.partOfHeap(16);
   private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(32);
   private final WriteGate writeGate;
@@ -54,7 +58,7 @@ public final class Shards {
       Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
     this.shared = shared;
     this.writeGate = new WriteGate(shared.clock().nanos());
-    this.gate = new MissGate(shared.clock());
+    this.windows = new ReadWindows(shared.clock());
     this.contention = new Contention(shared.clock(), loops.size());
     this.turns = loops.stream().map(loop -> new WriteTurns(loop, contention)).toList();
     ListingMemory listingMemory = new ListingMemory(listingBytes);
@@ -68,14 +72,14 @@ public final class Shards {
               keySetBytes / loops.size(),
               listingMemory,
               writeGate,
-              gate));
+              windows));
     }
   }
 
   /** Answers with a state of the key that is current at some moment after this call. */
   public void read(Key key, Reader reader) {
-    Reader counted = leavingGate.before(reader);
-    if (!gate.enter()) {
+    Reader counted = leaving.before(reader);
+    if (waitingReaders.incrementAndGet() > MAX_WAITING_READERS) {
       counted.declined(Decline.OVERLOADED);
     } else {
       Shard shard = shards.get(numberOf(key.position()));
@@ -85,10 +89,10 @@ public final class Shards {
 
   /** Answers with a page that is current at some moment after this call. */
   public void list(PageRequest request, PageReader reader) {
-    PageReader counted = leavingGate.before(reader);
+    PageReader counted = leaving.before(reader);
     long position = request.prefix().position();
     shared.ownership().recordLoad(position, LISTING_LOAD);
-    if (!gate.enter()) {
+    if (waitingReaders.incrementAndGet() > MAX_WAITING_READERS) {
       counted.declined(Decline.OVERLOADED);
     } else {
       Shard shard = shards.get(numberOf(position));
@@ -96,19 +100,18 @@ public final class Shards {
     }
   }
 
-  /** Gives back a miss's place at the gate, and counts the misses that were shed. */
-  private final class LeavingGate implements AnswerFilter {
+  /** Counts the readers that have their answers, and those that were shed. */
+  private final class Leaving implements AnswerFilter {
     @Override
     public boolean passesFound() {
-      gate.leave();
+      waitingReaders.decrementAndGet();
       return true;
     }
 
     @Override
     public boolean passesDecline(Decline why) {
-      gate.leave();
+      waitingReaders.decrementAndGet();
       if (why.isOverload()) {
-        gate.shed();
         shared.counters().add(Count.SHED);
       }
       return true;
@@ -129,8 +132,22 @@ public final class Shards {
     return writeGate;
   }
 
-  public MissGate gate() {
-    return gate;
+  /** Whether some storage group may be overloaded. */
+  public boolean mayBeOverloaded() {
+    return windows.mayBeOverloaded(shared.clock().nanos()) && waitingReaders.get() > 0;
+  }
+
+  /**
+   * Tells the positions at which a miss should be turned away at once, unless it has been before
+   * (see {@link ReadWindow}). Use it right away, on {@code loop}, which is one of the server's.
+   */
+  public LongPredicate overloadedPositions(Loop loop) {
+    if (!mayBeOverloaded()) {
+      return _ -> false;
+    }
+    Store store = storeOf(loop);
+    long nowNanos = shared.clock().nanos();
+    return position -> windows.of(store.groupOf(position)).isOverloaded(nowNanos);
   }
 
   /** A write {@code byLoader} goes to storage only while the cluster is closed (I9). */

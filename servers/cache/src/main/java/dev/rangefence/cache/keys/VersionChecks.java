@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * much longer than the last, and a late answer still counts.
  */
 final class VersionChecks {
+  private static final long MIN_PATIENCE_NANOS = 100_000_000;
   private static final long MAX_PATIENCE_NANOS = 500_000_000;
 
   /** An answer that is older says nothing of storage's pace. */
@@ -121,7 +122,7 @@ final class VersionChecks {
 
   private long patienceNanos(long nowNanos) {
     long usualNanos = nowNanos - answeredNanos < MEMORY_NANOS ? latencyNanos : 0;
-    return Math.min(MAX_PATIENCE_NANOS, ReadBudget.STALLED_NANOS + 3 * usualNanos);
+    return Math.min(MAX_PATIENCE_NANOS, MIN_PATIENCE_NANOS + 3 * usualNanos);
   }
 
   private static void reportLate(List<Check> batch, List<Stamp> stamps) {

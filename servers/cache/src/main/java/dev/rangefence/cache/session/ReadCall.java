@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import java.util.function.LongPredicate;
 import java.util.concurrent.TimeUnit;
 import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.Decline;
@@ -273,14 +274,14 @@ final class ReadCall {
 
   private void dispatch(AskTable keys, BitSet misses, boolean mayWait) {
     AnswerBatch refusals = new AnswerBatch(0);
-    boolean gateClosed = session.shards().gate().isClosed();
+    LongPredicate overloaded = session.shards().overloadedPositions(link.loop());
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
       Key key = keys.copyKey(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
       if (!owned && !request.backup() && shared.isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
-      } else if (!mayWait || (gateClosed && !keys.isRetried(index))) {
+      } else if (!mayWait || (!keys.isRetried(index) && overloaded.test(key.position()))) {
         shared.counters().add(Count.SHED);
         refusals.declined(index, Refusal.OVERLOADED);
       } else {
