@@ -50,6 +50,10 @@ final class GroupChannel implements LeaderSearch.Listener {
   }
 
   private static final int MAX_READS_IN_FLIGHT = 256;
+
+  /** One thread reads a message's keys in turn, and any of them may wait for the disk. */
+  private static final int MISSES_PER_MESSAGE = 16;
+
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   /** The slowest that a working group is taken to commit: 4 MB a second. */
@@ -98,7 +102,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private boolean searching;
   private boolean lastWasHurried;
 
-  /** The installs of one turn of the loop share messages, since a takeover has thousands. */
+  /** The installs of one turn of the loop share messages, and so do its misses. */
   private boolean gathering;
 
   GroupChannel(
@@ -128,12 +132,12 @@ final class GroupChannel implements LeaderSearch.Listener {
     if (pending.isHurried()) {
       window.hurry(pending.patienceNanos, loop.clock().nanos());
     }
-    if (pending.isRead() || pending.isWrite()) {
-      (pending.isMiss() ? misses : pending.isRead() ? reads : pending.isHurried() ? hurried : writes).add(pending);
+    if ((pending.isRead() && !pending.isMiss()) || pending.isWrite()) {
+      (pending.isRead() ? reads : pending.isHurried() ? hurried : writes).add(pending);
       flush();
       return;
     }
-    installs.add(pending);
+    (pending.isMiss() ? misses : installs).add(pending);
     if (!gathering) {
       gathering = true;
       loop.execute(() -> {
@@ -214,10 +218,7 @@ final class GroupChannel implements LeaderSearch.Listener {
       return;
     }
     while (!installs.isEmpty() && !gathering) {
-      List<PendingRequest> some = new ArrayList<>();
-      while (!installs.isEmpty() && some.size() < InstallEach.MAX_INSTALLS) {
-        some.add(installs.remove());
-      }
+      List<PendingRequest> some = take(installs, InstallEach.MAX_INSTALLS);
       send(PendingRequest.together(some, loop.clock().nanos()), leader);
     }
     sendWrites(leader);
@@ -225,10 +226,17 @@ final class GroupChannel implements LeaderSearch.Listener {
       readsInFlight++;
       send(reads.remove(), leader);
     }
-    while (!misses.isEmpty()) {
-      PendingRequest read = misses.remove();
-      send(readLane.isOpenTo(leader) ? PendingRequest.readTogether(List.of(read), loop.clock().nanos()) : read, leader);
+    while (!misses.isEmpty() && !gathering) {
+      send(readLane.isOpenTo(leader) ? PendingRequest.readTogether(take(misses, MISSES_PER_MESSAGE), loop.clock().nanos()) : misses.remove(), leader);
     }
+  }
+
+  private static List<PendingRequest> take(Deque<PendingRequest> queue, int atMost) {
+    List<PendingRequest> some = new ArrayList<>(Math.min(atMost, queue.size()));
+    while (!queue.isEmpty() && some.size() < atMost) {
+      some.add(queue.remove());
+    }
+    return some;
   }
 
   private void sendWrites(LeaderPath leader) {
@@ -306,9 +314,16 @@ final class GroupChannel implements LeaderSearch.Listener {
     }
   }
 
+  /** A key that has moved, or is held back, or has a large value, must not delay the others. */
   private void hearReads(List<PendingRequest> parts, Reply answer, LeaderPath from) {
     for (int i = 0; i < parts.size(); i++) {
-      listener.answered(parts.get(i), answer instanceof FoundEach(List<Stored> found) ? new Found(found.get(i)) : answer);
+      if (answer instanceof FoundEach(List<Stored> found) && i < found.size()) {
+        listener.answered(parts.get(i), new Found(found.get(i)));
+      } else if (answer instanceof Shed || parts.size() == 1) {
+        listener.answered(parts.get(i), answer);
+      } else {
+        send(parts.get(i), from);
+      }
     }
   }
 
