@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While a request is slow and the leader answers none, the search for one goes on beside it. So
  * a successor is found as soon as it is elected, with no wait for the old leader's requests to time
- * out. A leader that is only slow is spared that, as every loop of every server would ask.
+ * out. Overload is not silence, though. A leader that answers anything, be it with a refusal, is
+ * spared the search and is not doubted for a timeout, as every loop of every server would ask.
  */
 final class GroupChannel implements LeaderSearch.Listener {
   /** Hears how each request's attempt ended. */
@@ -62,11 +63,18 @@ final class GroupChannel implements LeaderSearch.Listener {
   /** A write is reported doubtful much sooner, but keeps its place in the window for this long. */
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Sending thousands of installs again would only lengthen the queue that they wait in. */
-  private static final Duration INSTALLS_TIMEOUT = Duration.ofSeconds(6);
+  /**
+   * Sending thousands of installs again would only lengthen the queue that they wait in. A miss
+   * waits as long while its connection brings other answers, since a late value fills the cache.
+   */
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(6);
 
   private static final long SLOW_NANOS = Duration.ofMillis(150).toNanos();
   private static final long WORKING_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** Other loops' answers do not show that this one's connection works. */
+  private static final long OWN_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final long PROBE_PAUSE_NANOS = Duration.ofMillis(75).toNanos();
   private static final long RELAYED_PROBE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -82,6 +90,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private final Lane lane;
   private final Lane readLane;
   private final Witness witness;
+  private final LeaderNews news;
   private final Listener listener;
   private final LeaderSearch search;
   private final WriteWindow window;
@@ -99,6 +108,10 @@ final class GroupChannel implements LeaderSearch.Listener {
   private int readsInFlight;
   private long probedNanos;
   private long answeredNanos;
+
+  /** The same for the connection that carries {@link ReadEach}. */
+  private long readAnsweredNanos;
+
   private boolean searching;
   private boolean lastWasHurried;
 
@@ -110,10 +123,12 @@ final class GroupChannel implements LeaderSearch.Listener {
       Loop loop,
       Callers callers,
       Witness witness,
+      LeaderNews news,
       Listener listener) {
     this.lane = new Lane(group, callers.lane(), loop.clock());
     this.readLane = new Lane(group, callers.reads(), loop.clock());
     this.witness = witness;
+    this.news = news;
     this.group = group;
     this.loop = loop;
     this.caller = callers.first();
@@ -121,6 +136,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     this.search = new LeaderSearch(group, caller, loop.clock(), witness, this);
     this.probedNanos = loop.clock().nanos();
     this.answeredNanos = probedNanos - WORKING_NANOS;
+    this.readAnsweredNanos = answeredNanos;
     this.window = new WriteWindow(probedNanos);
   }
 
@@ -154,8 +170,8 @@ final class GroupChannel implements LeaderSearch.Listener {
    */
   @Nullable PendingRequest tick() {
     long now = loop.clock().nanos();
-    boolean slow =
-        !inFlight.isEmpty() && now - inFlight.values().iterator().next().sentNanos() > SLOW_NANOS;
+    long waitNanos = inFlight.isEmpty() ? 0 : now - inFlight.values().iterator().next().sentNanos();
+    boolean slow = waitNanos > SLOW_NANOS;
     if (slow) {
       lane.doubt();
       reviewAttempts(now);
@@ -166,7 +182,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     searching = leaderless && waiting != null;
     boolean relayed = leader != null && leader.relayed();
     if (searching
-        || (slow && now - answeredNanos >= WORKING_NANOS && now - probedNanos >= PROBE_PAUSE_NANOS)
+        || (slow && isSilent(waitNanos, now) && now - probedNanos >= PROBE_PAUSE_NANOS)
         || (relayed && now - probedNanos >= RELAYED_PROBE_PAUSE_NANOS)) {
       probedNanos = now;
       search.askAll();
@@ -178,6 +194,14 @@ final class GroupChannel implements LeaderSearch.Listener {
     shedOverdue(hurried, now);
     shedOverdue(reads, now);
     return null;
+  }
+
+  /** Takes the time for which a request has waited. */
+  private boolean isSilent(long waitNanos, long now) {
+    LeaderPath leader = search.leader();
+    return leader == null
+        || !news.hasAnsweredSince(group, leader, now - WORKING_NANOS)
+        || Math.min(waitNanos, now - answeredNanos) >= OWN_SILENCE_NANOS;
   }
 
   private @Nullable PendingRequest firstWaiting() {
@@ -255,12 +279,13 @@ final class GroupChannel implements LeaderSearch.Listener {
 
   private void send(PendingRequest pending, LeaderPath leader) {
     long id = ++lastAttempt;
-    inFlight.put(id, new Attempt(pending, leader, loop.clock().nanos()));
+    Attempt attempt = new Attempt(pending, leader, loop.clock().nanos());
+    inFlight.put(id, attempt);
     callerFor(pending, leader)
         .call(leader.member(), leader.wrap(new ToGroup(group, pending.request)), timeoutOf(pending))
         .whenComplete((reply, failure) -> {
           if (end(id)) {
-            hear(pending, leader, reply, failure);
+            hear(attempt, reply, failure);
             flush();
           }
         });
@@ -277,17 +302,20 @@ final class GroupChannel implements LeaderSearch.Listener {
     if (pending.isWrite()) {
       return WRITE_TIMEOUT;
     }
-    return pending.request instanceof InstallEach ? INSTALLS_TIMEOUT : CALL_TIMEOUT;
+    return pending.request instanceof InstallEach || pending.isMiss() ? LONG_TIMEOUT : CALL_TIMEOUT;
   }
 
   private void hear(
-      PendingRequest pending,
-      LeaderPath from,
-      @Nullable StorageMessage reply,
-      @Nullable Throwable failure) {
+      Attempt attempt, @Nullable StorageMessage reply, @Nullable Throwable failure) {
+    PendingRequest pending = attempt.pending();
+    LeaderPath from = attempt.to();
     if (reply instanceof FromLeader(GroupMark position, Reply answer) && witness.accept(position)) {
       search.confirm(from);
       answeredNanos = loop.clock().nanos();
+      news.answered(group, from, answeredNanos);
+      if (pending.request instanceof ReadEach) {
+        readAnsweredNanos = answeredNanos;
+      }
       // A write that was reported doubtful is its sender's again, and must not be routed on.
       if (answer instanceof InstalledEach(List<InstallResult> results)) {
         for (int i = 0; i < results.size(); i++) {
@@ -305,13 +333,22 @@ final class GroupChannel implements LeaderSearch.Listener {
     } else if (reply instanceof Shed shed && pending.request instanceof ReadEach) {
       hearReads(pending.parts, shed, from);
     } else {
-      search.doubt(from);
-      lane.doubt();
-      readLane.doubt();
+      doubt(attempt, reply == null);
       abandon(
           pending,
           reply instanceof Standing || (failure != null && !CallFailure.mayHaveArrived(failure)));
     }
+  }
+
+  /** Forgets the leader, unless the attempt has only run out of time while it answered others. */
+  private void doubt(Attempt failed, boolean unanswered) {
+    long now = loop.clock().nanos();
+    long waitNanos = now - failed.sentNanos();
+    if (!unanswered || waitNanos < CALL_TIMEOUT.toNanos() || isSilent(waitNanos, now)) {
+      search.doubt(failed.to());
+    }
+    lane.doubt();
+    readLane.doubt();
   }
 
   /** A key that has moved, or is held back, or has a large value, must not delay the others. */
@@ -366,9 +403,18 @@ final class GroupChannel implements LeaderSearch.Listener {
         abandon(pending, false);
       } else if (pending.isWrite() && ageNanos > doubtNanos(pending)) {
         abandon(pending, false);
+      } else if (isStuckMiss(open.getValue(), now) && end(open.getKey())) {
+        doubt(open.getValue(), true);
+        abandon(pending, false);
       }
     }
     flush();
+  }
+
+  private boolean isStuckMiss(Attempt attempt, long now) {
+    long heardNanos = attempt.pending().request instanceof ReadEach ? readAnsweredNanos : answeredNanos;
+    return attempt.pending().isMiss()
+        && Math.min(now - attempt.sentNanos(), now - heardNanos) >= CALL_TIMEOUT.toNanos();
   }
 
   /** A large write gets longer, or on a slow machine each resend would be doubted in its turn. */

@@ -16,7 +16,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One process's stores. They share a witness and a watch on the routes, which run on the loop of
+ * One process's stores. They share news of the leaders, a witness and a watch on the routes, which run on the loop of
  * the oldest open one.
  */
 final class ReplicatedOpener implements Store.Opener {
@@ -25,6 +25,7 @@ final class ReplicatedOpener implements Store.Opener {
   private final Network network;
   private final List<Address> controllers;
   private final Witness witness = new Witness();
+  private final LeaderNews news = new LeaderNews();
   private final SequencedMap<ReplicatedStore, Loop> open = new LinkedHashMap<>();
   private @Nullable WitnessReporter reporter;
   private @Nullable RouteWatch routes;
@@ -36,7 +37,7 @@ final class ReplicatedOpener implements Store.Opener {
 
   @Override
   public synchronized Store open(Loop loop) {
-    ReplicatedStore store = new ReplicatedStore(network, loop, controllers, witness, this::closed);
+    ReplicatedStore store = new ReplicatedStore(network, loop, controllers, witness, news, this::closed);
     open.put(store, loop);
     keepReporting();
     return store;

@@ -69,9 +69,10 @@ public final class ReplicatedStore implements Store {
       Loop loop,
       List<Address> controllers,
       Witness witness,
+      LeaderNews news,
       Consumer<Store> onClose) {
     this.loop = loop;
-    this.router = new GroupRouter(network, loop, controllers, witness);
+    this.router = new GroupRouter(network, loop, controllers, witness, news);
     this.onClose = onClose;
     loop.execute(() -> router.routes.doubt(Long.MIN_VALUE));
   }

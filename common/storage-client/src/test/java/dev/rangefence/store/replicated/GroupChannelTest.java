@@ -35,6 +35,7 @@ final class GroupChannelTest implements GroupChannel.Listener {
   private final SimProcess node = world.process("storage-1", Role.STORAGE);
   private final SimProcess cache = world.process("cache-1", Role.CACHE);
   private final List<PendingRequest> retried = new ArrayList<>();
+  private final LeaderNews news = new LeaderNews();
   private final GroupChannel channel =
       new GroupChannel(
           1,
@@ -42,6 +43,7 @@ final class GroupChannelTest implements GroupChannel.Listener {
           new GroupChannel.Callers(new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
           new Caller<>(cache, LANE, cache.loop()), new Caller<>(cache, StorageMessage.READS, cache.loop())),
           new Witness(),
+ news,
           this);
   private boolean laneIsSilent;
   private Standing standing = new Standing(true, 1, List.of());

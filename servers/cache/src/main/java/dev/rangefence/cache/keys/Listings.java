@@ -66,14 +66,14 @@ final class Listings {
     Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
     KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
     long position = request.prefix().position();
-    if (tenure == null && !shard.misses().watchesUnowned(position)) {
+    if (tenure == null && !shard.silence().watchesUnowned(position)) {
       fetches.bypass(request, reader);
     } else if (tenure == null || !shard.mayAnswer(tenure, position)) {
-      shard.misses().list(position, reader, miss -> fetches.bypass(request, miss));
+      shard.silence().list(position, reader, miss -> fetches.bypass(request, miss));
     } else if (found == null) {
-      shard.misses().list(position, reader, miss -> fetches.fill(request, miss));
+      shard.silence().list(position, reader, miss -> fetches.fill(request, miss));
     } else if (hasMarkedKey(tenure, request, found)) {
-      shard.misses().list(position, reader, miss -> awaitLull(tenure, new Asked(request, miss)));
+      shard.silence().list(position, reader, miss -> awaitLull(tenure, new Asked(request, miss)));
     } else {
       shard.counters().add(Count.LISTING_HITS);
       reader.found(found.page(), found.sinceNanos());

@@ -144,6 +144,9 @@ final class ReadQueues {
       Decline why = stored == null ? shard.storageFailed(sent.key().position(), failure) : null;
       boolean refused = why != null && why.isOverload();
       window.ended(turn, sentNanos, refused);
+      if (stored != null || refused) {
+        windows.noteAnswer();
+      }
       if (stored != null) {
         sent.read().found(stored);
       } else if (refused) {

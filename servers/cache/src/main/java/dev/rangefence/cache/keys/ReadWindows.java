@@ -9,6 +9,7 @@ final class ReadWindows {
   private final Clock clock;
   private final Map<Integer, ReadWindow> byGroup = new ConcurrentHashMap<>();
   private volatile long overloadedUntilNanos;
+  private volatile long lastAnswerNanos;
 
   ReadWindows(Clock clock) {
     this.clock = clock;
@@ -22,6 +23,15 @@ final class ReadWindows {
   /** False if no group is overloaded, which spares a miss the search for its own. */
   boolean mayBeOverloaded(long nowNanos) {
     return overloadedUntilNanos - nowNanos > 0;
+  }
+
+  /** Storage has answered a read, or refused it. */
+  void noteAnswer() {
+    lastAnswerNanos = clock.nanos();
+  }
+
+  long lastAnswerNanos() {
+    return lastAnswerNanos;
   }
 
   void noteOverload(long nowNanos) {

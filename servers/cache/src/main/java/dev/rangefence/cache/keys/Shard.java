@@ -34,7 +34,7 @@ final class Shard {
   private final ReadQueues fills;
   private final BackupReads backupReads;
   private final Overlaps overlaps;
-  private final StalledMisses misses;
+  private final StorageSilence silence;
   private final Map<Key, KeyState> states = new LinkedHashMap<>();
   private final Claims claims = new Claims();
   private final Writes writes;
@@ -64,7 +64,7 @@ final class Shard {
     this.backupReads =
         new BackupReads(this, new ReadQueues(this, windows, true));
     this.overlaps = new Overlaps(this);
-    this.misses = new StalledMisses(loop, shared.ownership());
+    this.silence = new StorageSilence(loop, shared.ownership(), windows);
     this.listings = new Listings(this, listingMemory);
   }
 
@@ -76,10 +76,10 @@ final class Shard {
     Tenure tenure = unbrokenTenureAt(key.position());
     hints.adopt(key);
     Entry entry = find(key);
-    if (tenure == null && !misses.watchesUnowned(key.position())) {
+    if (tenure == null && !silence.watchesUnowned(key.position())) {
       backupReads.read(key, reader);
     } else if (tenure == null || !mayAnswer(tenure, key.position())) {
-      misses.read(key.position(), reader, miss -> backupReads.read(key, miss));
+      silence.read(key.position(), reader, miss -> backupReads.read(key, miss));
     } else if (entry != null) {
       entry.countUse();
       reader.found(
@@ -88,7 +88,7 @@ final class Shard {
               ? recentWrites.unchangedSinceNanos(key.hashCode(), tenure)
               : entry.sinceNanos());
     } else {
-      misses.read(key.position(), reader, miss -> stateOf(key, tenure).miss(miss));
+      silence.read(key.position(), reader, miss -> stateOf(key, tenure).miss(miss));
     }
   }
 
@@ -250,7 +250,7 @@ final class Shard {
     return shared.counters();
   }
 
-  StalledMisses misses() {
-    return misses;
+  StorageSilence silence() {
+    return silence;
   }
 }

@@ -10,15 +10,18 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
- * Turns away an owner's misses once storage has answered none of them for half a second, or its
- * lease has lapsed with nobody answering. The owner may be the one that is cut off, and since it
- * answers pings, its clients go to the backup (C2) only if it refuses. If storage itself is down,
- * they lose nothing by waiting there instead.
+ * Sends an owner's readers to the backup (C2) once storage has said nothing to any of its loops for
+ * half a second, or its lease has lapsed with nobody answering. The owner may be the one that is
+ * cut off, and since it answers pings, its clients go only if it refuses. If storage itself is
+ * down, they lose nothing by waiting there instead.
+ *
+ * <p>Overload is not silence. While storage answers anything, be it with a refusal, the readers
+ * stay: the backup would ask the same storage, for a value that the owner then does not get.
  *
  * <p>During a stall one read goes on at each tick, to notice its end. Ticks are counted rather than
  * time, so that this process's own pause is not blamed on storage. On the shard's loop.
  */
-final class StalledMisses {
+final class StorageSilence {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final int TICKS_TO_STALL = 5;
   private static final long LASTING_NANOS = Duration.ofMillis(1500).toNanos();
@@ -37,7 +40,7 @@ final class StalledMisses {
     @Override
     public boolean passesFound() {
       if (waitedForStorage) {
-        quietTicks = 0;
+        windows.noteAnswer();
       }
       return open.remove(this);
     }
@@ -56,12 +59,15 @@ final class StalledMisses {
 
   private final Loop loop;
   private final Ownership ownership;
+  private final ReadWindows windows;
   private final SequencedSet<Miss> open = new LinkedHashSet<>();
+  private long seenAnswerNanos;
   private int quietTicks;
   private long stalledNanos;
   private boolean ticking;
 
-  StalledMisses(Loop loop, Ownership ownership) {
+  StorageSilence(Loop loop, Ownership ownership, ReadWindows windows) {
+    this.windows = windows;
     this.loop = loop;
     this.ownership = ownership;
   }
@@ -101,6 +107,11 @@ final class StalledMisses {
   }
 
   private boolean isStalled() {
+    long answerNanos = windows.lastAnswerNanos();
+    if (answerNanos != seenAnswerNanos) {
+      seenAnswerNanos = answerNanos;
+      quietTicks = 0;
+    }
     return quietTicks == TICKS_TO_STALL;
   }
 
