@@ -25,7 +25,7 @@ final class Pipe {
   private static final int READ_BYTES = 64 << 10;
 
   /** Empty bytes are the end of the stream. */
-  private record Chunk(byte[] bytes, long readNanos, int charged) {}
+  private record Chunk(byte[] bytes, long readNanos, long crossedNanos, int charged) {}
 
   final Party sender;
   final Party receiver;
@@ -37,6 +37,7 @@ final class Pipe {
   private final ArrayDeque<Chunk> queue = new ArrayDeque<>();
   private long queuedBytes;
   private @Nullable Rule fault;
+  private @Nullable Bottleneck bottleneck;
   private boolean stranded;
   private boolean lostBytes;
 
@@ -51,13 +52,14 @@ final class Pipe {
     this.sharedRoom = sharedRoom;
   }
 
-  void obey(List<Rule> rules) {
-    change(() ->
+  void obey(List<Rule> rules, Bottleneck shared) {
+    change(() -> {
+        bottleneck = shared;
         fault =
             rules.stream()
                 .filter(rule -> rule.appliesTo(sender, receiver))
                 .max(Comparator.comparing(Rule::effect).thenComparingLong(Rule::delayNanos))
-                .orElse(null));
+                .orElse(null);});
   }
 
   /**
@@ -114,7 +116,7 @@ final class Pipe {
         lostBytes = true;
         sharedRoom.release(charged ? bytes.length : 0);
       } else {
-        queue.add(new Chunk(bytes, System.nanoTime(), charged ? bytes.length : 0));
+        queue.add(new Chunk(bytes, System.nanoTime(), crossedNanos(bytes.length), charged ? bytes.length : 0));
         queuedBytes += bytes.length;
       }
       changed.signalAll();
@@ -136,7 +138,8 @@ final class Pipe {
           return new byte[0];
         } else {
           long delayNanos = fault == null ? 0 : fault.delayNanos();
-          long waitNanos = delayNanos - (System.nanoTime() - next.readNanos);
+          long dueNanos = is(Effect.THROTTLE) ? next.crossedNanos : next.readNanos + delayNanos;
+          long waitNanos = dueNanos - System.nanoTime();
           if (waitNanos <= 0) {
             queue.remove();
             queuedBytes -= next.bytes.length;
@@ -150,6 +153,12 @@ final class Pipe {
     } finally {
       lock.unlock();
     }
+  }
+
+  private long crossedNanos(int bytes) {
+    return fault != null && bottleneck != null && is(Effect.THROTTLE)
+        ? bottleneck.cross(bytes, fault)
+        : System.nanoTime();
   }
 
   private boolean is(Effect effect) {

@@ -6,10 +6,13 @@ import java.util.Locale;
 /**
  * A fault on all bytes that travel from one party to another, whichever of them opened the
  * connection. Each end is a node's name, a role's label, or {@code all}.
+ *
+ * @param delayNanos for a throttle, the time that each byte takes
  */
 public record Rule(Effect effect, String from, String to, long delayNanos) {
   /** Where several rules apply to the same bytes, the last of these wins. */
   public enum Effect {
+    THROTTLE,
     DELAY,
     HOLD,
     CUT
@@ -24,6 +27,11 @@ public record Rule(Effect effect, String from, String to, long delayNanos) {
   /** Delivers everything in order, but late. */
   public static Rule delay(String from, String to, Duration delay) {
     return new Rule(Effect.DELAY, from, to, delay.toNanos());
+  }
+
+  /** Delivers everything in order, at a rate that all throttled connections share. */
+  public static Rule throttle(String from, String to, long bytesPerSecond) {
+    return new Rule(Effect.THROTTLE, from, to, Duration.ofSeconds(1).toNanos() / bytesPerSecond);
   }
 
   /** Keeps the bytes, and delivers them at the heal even if their sender has closed or died. */
@@ -48,6 +56,10 @@ public record Rule(Effect effect, String from, String to, long delayNanos) {
   @Override
   public String toString() {
     String link = effect.name().toLowerCase(Locale.ROOT) + " " + from + " to " + to;
-    return effect == Effect.DELAY ? link + " by " + delayNanos / 1_000_000 + " ms" : link;
+    return switch (effect) {
+      case THROTTLE -> link + " to %.1f MB/s".formatted(1000.0 / delayNanos);
+      case DELAY -> link + " by " + delayNanos / 1_000_000 + " ms";
+      case HOLD, CUT -> link;
+    };
   }
 }

@@ -19,11 +19,12 @@ final class RulesInForce {
   private final Set<Rule> rules = new LinkedHashSet<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Set<Pipe> stranded = new HashSet<>();
+  private final Bottleneck bottleneck = new Bottleneck();
   private volatile @Nullable Trigger trigger;
 
   synchronized void attach(Connection connection) {
     connections.add(connection);
-    connection.pipes().forEach(pipe -> pipe.obey(rules()));
+    connection.pipes().forEach(pipe -> pipe.obey(rules(), bottleneck));
   }
 
   synchronized void detach(Connection connection) {
@@ -91,6 +92,6 @@ final class RulesInForce {
 
   private void publish() {
     List<Rule> inForce = rules();
-    connections.forEach(connection -> connection.pipes().forEach(pipe -> pipe.obey(inForce)));
+    connections.forEach(connection -> connection.pipes().forEach(pipe -> pipe.obey(inForce, bottleneck)));
   }
 }

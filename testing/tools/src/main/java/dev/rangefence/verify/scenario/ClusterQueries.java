@@ -93,6 +93,11 @@ public final class ClusterQueries {
     return cacheStats(run).stream().map(node -> node.count(count)).toList();
   }
 
+  /** How many entries the cache nodes that are running hold. */
+  static long entries(Run run) {
+    return cacheStats(run).stream().mapToLong(CacheStats::entries).sum();
+  }
+
   private static long sum(List<CacheStats> stats, Count count) {
     return stats.stream().mapToLong(node -> node.count(count)).sum();
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.verify.scenario;
 
+import java.util.concurrent.ThreadLocalRandom;
 import dev.rangefence.bench.load.Latencies;
 import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
@@ -77,7 +78,9 @@ final class Crowd implements AutoCloseable {
                 });
   }
 
-  static Action read(Supplier<List<Key>> keys, Predicate<Versioned> right) {
+  /** Every key must have {@code value}. */
+  static Action read(Supplier<List<Key>> keys, Bytes value) {
+    Predicate<Versioned> right = answer -> answer.found() && value.equals(answer.value());
     return client ->
         client
             .getAllAsync(keys.get())
@@ -89,6 +92,27 @@ final class Crowd implements AutoCloseable {
                   ? nameOf(refusal.reason(), String.valueOf(refusal.getMessage()))
                   : failure.toString();
             });
+  }
+
+  static void store(Run run, List<Key> keys, Bytes value) {
+    try (RangefenceClient client = run.cluster().newClient()) {
+      for (int from = 0; from < keys.size(); from += 1000) {
+        keys.subList(from, Math.min(keys.size(), from + 1000)).stream()
+            .map(key -> client.putAsync(key, value))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+    }
+  }
+
+  static Key anyOf(List<Key> keys) {
+    return keys.get(ThreadLocalRandom.current().nextInt(keys.size()));
+  }
+
+  static Bytes noise(Run run, int length) {
+    byte[] bytes = new byte[length];
+    run.random().nextBytes(bytes);
+    return Bytes.wrap(bytes);
   }
 
   private static String nameOf(Reason reason, String detail) {

@@ -24,6 +24,7 @@ public final class Scenarios implements Iterable<String> {
           new ThousandServers(),
           new Overload(),
           new Surplus(),
+          new ColdKeys(),
           new Rebalance(),
           new RollingRestart(),
           new Upgrade());

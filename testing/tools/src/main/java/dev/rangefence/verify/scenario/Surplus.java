@@ -1,6 +1,9 @@
 package dev.rangefence.verify.scenario;
 
 import static dev.rangefence.verify.scenario.Crowd.OVERLOADED;
+import static dev.rangefence.verify.scenario.Crowd.anyOf;
+import static dev.rangefence.verify.scenario.Crowd.noise;
+import static dev.rangefence.verify.scenario.Crowd.store;
 
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
@@ -81,7 +84,7 @@ final class Surplus implements Scenario {
   private static void largeValues(Run run) {
     Key key = run.newKeys("large").findFirst().orElseThrow();
     Bytes value = noise(run, Limits.MAX_VALUE_BYTES);
-    Action read = reading(() -> List.of(key), value);
+    Action read = Crowd.read(() -> List.of(key), value);
     store(run, List.of(key), value);
     try (Crowd crowd = new Crowd(run, "crowd", 200, CROWD_THREADS);
         Crowd light = new Crowd(run, "light", 1, 1)) {
@@ -156,7 +159,7 @@ final class Surplus implements Scenario {
       Outcomes loads = besideHits(run, "loaders", () -> crowd.load(keys, value));
       run.expect("every loader finishes", loads.doneOr(), loads.toString());
       run.figure("loaded_per_second", keys.size() * 1e9 / (System.nanoTime() - startNanos));
-      Outcomes reads = crowd.flood(4, NONE, NONE, reading(() -> List.of(anyOf(keys)), value));
+      Outcomes reads = crowd.flood(4, NONE, NONE, Crowd.read(() -> List.of(anyOf(keys)), value));
       run.expect("their keys can be read at once", reads.doneOr(), reads.toString());
     }
   }
@@ -175,7 +178,7 @@ final class Surplus implements Scenario {
           });
     }
     run.load().awaitRecovery();
-    Action read = reading(() -> Stream.generate(() -> anyOf(keys)).limit(8).toList(), value);
+    Action read = Crowd.read(() -> Stream.generate(() -> anyOf(keys)).limit(8).toList(), value);
     try (Crowd crowd = new Crowd(run, "crowd", 16, CROWD_THREADS)) {
       Duration time = phase(run);
       Duration half = time.dividedBy(2);
@@ -203,7 +206,7 @@ final class Surplus implements Scenario {
     Bytes value = noise(run, 1000);
     List<Key> own = run.newKeys("light").limit(1000).toList();
     store(run, keys, value);
-    Action read = reading(() -> List.of(anyOf(keys)), value);
+    Action read = Crowd.read(() -> List.of(anyOf(keys)), value);
     try (Crowd light = new Crowd(run, "light", 1, 1)) {
       Outcomes alone = light.await(light.offer(500, NONE, phase(run).dividedBy(4), read));
       Outcomes hits = light.offer(500, NONE, phase(run), read);
@@ -223,30 +226,5 @@ final class Surplus implements Scenario {
   private static Action writing(Run run) {
     List<Key> keys = run.newKeys("written").limit(20_000).toList();
     return Crowd.put(() -> anyOf(keys), noise(run, 20_000));
-  }
-
-  private static Action reading(Supplier<List<Key>> keys, Bytes value) {
-    return Crowd.read(keys, answer -> answer.found() && value.equals(answer.value()));
-  }
-
-  private static void store(Run run, List<Key> keys, Bytes value) {
-    try (RangefenceClient client = run.cluster().newClient()) {
-      for (int from = 0; from < keys.size(); from += 1000) {
-        keys.subList(from, Math.min(keys.size(), from + 1000)).stream()
-            .map(key -> client.putAsync(key, value))
-            .toList()
-            .forEach(CompletableFuture::join);
-      }
-    }
-  }
-
-  private static Key anyOf(List<Key> keys) {
-    return keys.get(ThreadLocalRandom.current().nextInt(keys.size()));
-  }
-
-  private static Bytes noise(Run run, int length) {
-    byte[] bytes = new byte[length];
-    run.random().nextBytes(bytes);
-    return Bytes.wrap(bytes);
   }
 }
