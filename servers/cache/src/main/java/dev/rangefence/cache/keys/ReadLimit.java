@@ -3,106 +3,68 @@ package dev.rangefence.cache.keys;
 import java.time.Duration;
 
 /**
- * How many reads one server may have in flight at one storage group. It is a congestion window that
- * follows delay, and it changes once in a round, by the reads that were sent since its last change.
+ * How many reads one server may have in flight at one storage group. Each 100 ms of the group's
+ * delay halves it, from 1,024 reads with no delay to one read at a second. So all servers get equal
+ * shares, and a fleet of a thousand times the size adds one second to storage's queue at most.
  *
- * <p>A round is judged by its quickest answer, so that only a standing queue counts, and by how far
- * that lies above the quickest known. The limit doubles while there is no queue, creeps up while
- * the queue is short, and halves when it is long or storage refuses a read.
+ * <p>It aims at no fixed delay. A slow link, or a machine that is short of CPU, is as slow however
+ * few reads it gets, and a limit that fell until the delay did would only leave storage idle.
  *
- * <p>Delay can also come from a slow link, or from a machine that is short of CPU, and fewer reads
- * at a time would then only be fewer in all. So if a quarter of the reads take half as long or
- * more, that delay counts as the quickest, and the cuts are undone.
+ * <p>The limit changes once in a round, by the reads that were sent since its last change. A round
+ * is judged by its quickest answer, so that only a standing queue counts.
  */
 final class ReadLimit {
+  /** A limit that is not used grows no further than this, as it has proved nothing. */
   static final int FIRST = 128;
+
   static final int MAX = 1024;
 
-  private static final long LONG_QUEUE_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long NO_QUEUE_NANOS = LONG_QUEUE_NANOS / 4;
+  private static final double HALVING_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Any longer delay is taken for a queue, which keeps reads far from their timeouts. */
-  private static final long MAX_BASE_NANOS = Duration.ofMillis(500).toNanos();
+  /** The delay follows the limit, so a round that went all the way would overshoot. */
+  private static final double STEP = 0.25;
 
-  private static final int CUTS_TO_JUDGE = 2;
-
-  private int limit = FIRST;
-  private long baseNanos = MAX_BASE_NANOS;
-
+  private double limit = FIRST;
   private long roundSinceNanos;
   private long quickestNanos = Long.MAX_VALUE;
   private int answers;
   private int mostInFlight;
-
-  /** How many rounds in a row have cut the limit for delay, and how things stood before. */
-  private int cuts;
-
-  private int uncutLimit;
-  private long uncutNanos;
 
   ReadLimit(long nowNanos) {
     roundSinceNanos = nowNanos;
   }
 
   int reads() {
-    return limit;
+    return (int) Math.round(limit);
   }
 
-  void noteInFlight(int reads) {
-    mostInFlight = Math.max(mostInFlight, reads);
-  }
-
-  /** Storage has refused a read for overload. */
-  void refused(long sentNanos, long nowNanos) {
+  /** Storage has refused a read for overload, which was one of {@code inFlight}. */
+  void refused(int inFlight, long sentNanos, long nowNanos) {
     if (sentNanos - roundSinceNanos >= 0) {
-      limit = Math.max(1, Math.min(limit, mostInFlight) / 2);
-      cuts = 0;
-      beginRound(nowNanos);
+      beginRound(Math.min(limit, Math.max(mostInFlight, inFlight)) / 2, nowNanos);
     }
   }
 
   /** A read has ended in any other way. */
-  void ended(long sentNanos, long nowNanos) {
-    baseNanos = Math.min(baseNanos, nowNanos - sentNanos);
+  void ended(int inFlight, long sentNanos, long nowNanos) {
+    mostInFlight = Math.max(mostInFlight, inFlight);
     if (sentNanos - roundSinceNanos >= 0) {
       quickestNanos = Math.min(quickestNanos, nowNanos - sentNanos);
-      if (++answers >= limit / 4) {
-        adjust(quickestNanos - baseNanos);
-        beginRound(nowNanos);
+      answers++;
+      if (answers >= limit / 4) {
+        beginRound(nextLimit(), nowNanos);
       }
     }
   }
 
-  private void adjust(long queueNanos) {
-    if (queueNanos > LONG_QUEUE_NANOS && mostInFlight >= limit / 2) {
-      cut();
-      return;
-    }
-    cuts = 0;
-    if (mostInFlight > limit / 2) {
-      limit = Math.min(MAX, limit + (queueNanos < NO_QUEUE_NANOS ? limit : 1 + limit / 16));
-    } else if (queueNanos < NO_QUEUE_NANOS) {
-      limit = Math.clamp(FIRST, limit / 2, 2 * limit); // A limit that is not used proves nothing.
-    }
+  private double nextLimit() {
+    double fitting = MAX / Math.pow(2, quickestNanos / HALVING_NANOS);
+    double next = limit * Math.clamp(Math.pow(fitting / limit, STEP), 0.5, 2);
+    return 2 * mostInFlight > reads() ? next : Math.min(next, Math.max(FIRST, limit / 2));
   }
 
-  private void cut() {
-    boolean judged = cuts == CUTS_TO_JUDGE;
-    if (judged && quickestNanos > uncutNanos / 2 && quickestNanos <= MAX_BASE_NANOS) {
-      baseNanos = quickestNanos;
-      limit = uncutLimit;
-      cuts = 0;
-      return;
-    } else if (judged || cuts == 0) {
-      uncutLimit = limit;
-      uncutNanos = quickestNanos;
-      cuts = 0;
-    }
-    cuts++;
-    limit = Math.max(1, limit / 2);
-  }
-
-  private void beginRound(long nowNanos) {
+  private void beginRound(double nextLimit, long nowNanos) {
+    limit = Math.max(1, nextLimit);
     roundSinceNanos = nowNanos;
     quickestNanos = Long.MAX_VALUE;
     answers = 0;

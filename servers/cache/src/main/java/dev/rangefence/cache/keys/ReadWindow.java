@@ -81,11 +81,10 @@ final class ReadWindow {
 
   /** Takes back the permit of a read that has ended. */
   synchronized void ended(Turn turn, long sentNanos, boolean refused) {
-    limit.noteInFlight(out);
     if (refused) {
-      limit.refused(sentNanos, clock.nanos());
+      limit.refused(out, sentNanos, clock.nanos());
     } else {
-      limit.ended(sentNanos, clock.nanos());
+      limit.ended(out, sentNanos, clock.nanos());
     }
     giveBack(turn, 1);
   }

@@ -59,8 +59,8 @@ import org.jspecify.annotations.Nullable;
 final class QuorumReads {
   private static final int MAX_OPEN_KEYS = 16_384;
 
-  /** Twice the delay that cache servers aim at, so that they seldom need to be refused. */
-  private static final long STANDING_NANOS = Duration.ofMillis(200).toNanos();
+  /** Cache servers' windows mostly keep the queue shorter, which costs storage less than refusals. */
+  private static final long STANDING_NANOS = Duration.ofMillis(500).toNanos();
 
   /** For how long a store waits for an answer, if it does not say. */
   private static final long USUAL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
