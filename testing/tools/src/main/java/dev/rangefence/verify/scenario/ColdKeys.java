@@ -1,5 +1,6 @@
 package dev.rangefence.verify.scenario;
 
+import dev.rangefence.cluster.Waiting;
 import static dev.rangefence.verify.scenario.Crowd.OVERLOADED;
 import static java.time.Duration.ZERO;
 
