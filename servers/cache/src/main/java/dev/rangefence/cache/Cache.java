@@ -192,6 +192,11 @@ public final class Cache {
   /** The cache's part in each step of a move (L6). */
   private final class Changes implements DataPath {
     @Override
+    public long shedCount() {
+      return count(Count.SHED);
+    }
+
+    @Override
     public void prefetch(Interval interval, CacheServer from, Runnable done) {
       if (handsOver()) {
         prefetcher.prefetch(interval, from.address()).thenRun(done);

@@ -325,6 +325,32 @@ class LeaseTest extends Story {
   }
 
   @Test
+  void aServerThatShedsLikeTheOthersIsNotEmptiedForBeingLate() {
+    complainWhile(List.of(a, b));
+    assertThat(a.events).isEmpty();
+  }
+
+  @Test
+  void aLateServerThatShedsAloneIsEmptied() {
+    complainWhile(List.of(a));
+    assertThat(cluster.statusOf(a).state()).isEqualTo(State.UNFIT);
+  }
+
+  @Test
+  void soIsOneWhoseReadersOverloadItsBackups() {
+    complainWhile(List.of(b));
+    assertThat(cluster.statusOf(a).state()).isEqualTo(State.UNFIT);
+  }
+
+  private void complainWhile(List<Owner> shedding) {
+    for (int i = 0; i < 150; i++) {
+      shedding.forEach(owner -> owner.shed++);
+      b.agent.ownerSilent(POSITION, 1);
+      cluster.runFor(seconds(0.1));
+    }
+  }
+
+  @Test
   void everyControllerCanBeReplacedWithoutALapse() {
     replaceEveryController();
     assertThat(a.events).isEmpty();

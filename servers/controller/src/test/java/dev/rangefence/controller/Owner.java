@@ -20,6 +20,7 @@ final class Owner implements DataPath {
   final List<String> events = new ArrayList<>();
   boolean finishesPrefetches = true;
   boolean finishesRecalls = true;
+  long shed;
   CompletableFuture<Void> writesSettle = CompletableFuture.completedFuture(null);
 
   Owner(
@@ -54,6 +55,11 @@ final class Owner implements DataPath {
 
   boolean writes(long position) {
     return serves(position) && agent.nextVersion(agent.tenureAt(position), position) != null;
+  }
+
+  @Override
+  public long shedCount() {
+    return shed;
   }
 
   @Override

@@ -25,5 +25,13 @@ public record LoadReport(
    * Reads that came here because their clients could not reach {@code server} (L8). A server whose
    * links are slow names itself, with more than all of its load.
    */
-  public record Complaint(long server, float load) {}
+  public record Complaint(long server, float load) {
+    /** Names no server: the load is what the reporter has itself refused for overload. */
+    public static final long OF_OVERLOAD = -1;
+  }
+
+  /** Whether the server has refused anything for overload. */
+  public boolean isShedding() {
+    return complaints.stream().anyMatch(complaint -> complaint.server() == Complaint.OF_OVERLOAD);
+  }
 }

@@ -56,6 +56,11 @@ public interface DataPath {
   /** The lease has lapsed, or has become valid. Word of a lapse may come late: ask the lease. */
   void leaseChanged(boolean valid);
 
+  /** How many keys and writes the cache has refused for overload since it started. */
+  default long shedCount() {
+    return 0;
+  }
+
   /** There is a newer {@link Ownership#map}. */
   void mapChanged();
 }

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.owner;
 
+import java.util.function.LongSupplier;
 import dev.rangefence.cache.owner.Sampler.Samples;
 import dev.rangefence.control.lease.LoadReport;
 import dev.rangefence.control.lease.LoadReport.Complaint;
@@ -34,6 +35,7 @@ final class LoadMeter {
   private final Sampler work = new Sampler(4096);
   private final Sampler complaints = new Sampler(256);
   private long periodStartNanos;
+  private long shedBefore;
 
   LoadMeter(Clock clock) {
     this.clock = clock;
@@ -56,7 +58,7 @@ final class LoadMeter {
    * @param slow this server, if its own links are slow, when its word on others counts for little
    */
   @Nullable LoadReport poll(
-      LongFunction<@Nullable Interval> rangeAt, RangeMap map, @Nullable CacheServer slow) {
+      LongFunction<@Nullable Interval> rangeAt, RangeMap map, @Nullable CacheServer slow, LongSupplier shedCount) {
     long elapsedNanos = clock.nanos() - periodStartNanos;
     if (elapsedNanos < PERIOD_NANOS) {
       return null;
@@ -67,13 +69,21 @@ final class LoadMeter {
     float total = samples.operations() / seconds;
     long[] positions = samples.positions();
     Collection<Complaint> heard = byOwner(complaints.take(), seconds, map);
+    List<Complaint> reported =
+        new ArrayList<>(
+            slow == null
+                ? largest(heard, Complaint::load, LoadReport.MAX_HOT - 1)
+                : List.of(new Complaint(slow.id(), total + 1)));
+    long shed = shedCount.getAsLong() - shedBefore;
+    shedBefore += shed;
+    if (shed > 0) {
+      reported.add(new Complaint(Complaint.OF_OVERLOAD, shed / seconds));
+    }
     return new LoadReport(
         total,
         largest(byRange(positions, total, rangeAt), RangeLoad::load, LoadReport.MAX_RANGES),
         largest(byPosition(positions, total), PositionLoad::load, LoadReport.MAX_HOT),
-        slow == null
-            ? largest(heard, Complaint::load, LoadReport.MAX_HOT)
-            : List.of(new Complaint(slow.id(), total + 1)));
+        reported);
   }
 
   private static List<RangeLoad> byRange(

@@ -20,6 +20,9 @@ import java.util.TreeMap;
  * send more reads to its backups than it gets itself, or if it says that its links are slow. If
  * either seems true of most servers, the fault is elsewhere, and nothing is done.
  *
+ * <p>Overload is not silence. A server that is refusing requests is being reached. While most
+ * others refuse some too, it is only as late as they are, and its ranges would add to their load.
+ *
  * <p>A server that is cut off from storage stays unfit until it has reached storage. Only owning
  * ranges shows whether its clients are back, so that one goes on trial: it gets a few ranges, and
  * twice as many each time that it has carried them with no complaint.
@@ -82,11 +85,13 @@ final class Fitness {
     }
     long suspects = present.stream().filter(t -> t.unfit || t.storageTroubleAt != null).count();
     long shunned = present.stream().filter(t -> t.unfit || isShunned(t, complaints)).count();
+    long shedding = present.stream().filter(t -> t.report.isShedding()).count();
+    boolean overloaded = 2 * shedding > present.size();
     for (ServerRecord server : leases.all()) {
       Evidence against = server.evidence;
       boolean here = leases.isPresent(server);
       checkStorage(server, against, here && 3 * suspects <= 2L * present.size());
-      boolean complained = here && isShunned(server, complaints);
+      boolean complained = here && isShunned(server, complaints) && !(overloaded && server.report.isShedding());
       checkClients(server, against, complained && 3 * shunned <= 2L * present.size());
       if (server.storageTroubleAt == null && leaderTerm.nanos() - against.banEndNanos >= 0) {
         server.unfit = false;
