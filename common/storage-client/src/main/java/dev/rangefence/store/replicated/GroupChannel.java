@@ -75,7 +75,6 @@ final class GroupChannel implements LeaderSearch.Listener {
   /** Other loops' answers do not show that this one's connection works. */
   private static final long OWN_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long PROBE_PAUSE_NANOS = Duration.ofMillis(75).toNanos();
   private static final long RELAYED_PROBE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The connections to a leader: the first, and those of its two {@link Lane}s. */
@@ -107,6 +106,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private long lastAttempt;
   private int readsInFlight;
   private long probedNanos;
+  private long findsSeen;
   private long answeredNanos;
 
   /** The same for the connection that carries {@link ReadEach}. */
@@ -181,10 +181,14 @@ final class GroupChannel implements LeaderSearch.Listener {
     PendingRequest waiting = firstWaiting();
     searching = leaderless && waiting != null;
     boolean relayed = leader != null && leader.relayed();
-    if (searching
-        || (slow && isSilent(waitNanos, now) && now - probedNanos >= PROBE_PAUSE_NANOS)
+    boolean missing = searching || (slow && isSilent(waitNanos, now));
+    if (missing) {
+      search.expectAnswer();
+    }
+    if ((missing && (findsSeen != news.finds() || news.takeTurn(now)))
         || (relayed && now - probedNanos >= RELAYED_PROBE_PAUSE_NANOS)) {
       probedNanos = now;
+      findsSeen = news.finds();
       search.askAll();
     }
     if (leaderless) {
@@ -200,7 +204,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private boolean isSilent(long waitNanos, long now) {
     LeaderPath leader = search.leader();
     return leader == null
-        || !news.hasAnsweredSince(group, leader, now - WORKING_NANOS)
+        || !news.hasAnsweredSince(leader, now - WORKING_NANOS)
         || Math.min(waitNanos, now - answeredNanos) >= OWN_SILENCE_NANOS;
   }
 
@@ -312,7 +316,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     if (reply instanceof FromLeader(GroupMark position, Reply answer) && witness.accept(position)) {
       search.confirm(from);
       answeredNanos = loop.clock().nanos();
-      news.answered(group, from, answeredNanos);
+      news.noteAnswer(from, answeredNanos);
       if (pending.request instanceof ReadEach) {
         readAnsweredNanos = answeredNanos;
       }
@@ -376,7 +380,14 @@ final class GroupChannel implements LeaderSearch.Listener {
   @Override
   public void onNewLeader() {
     searching = false;
+    news.noteFind();
     reviewAttempts(loop.clock().nanos());
+  }
+
+  @Override
+  public void onStillLeading(LeaderPath path) {
+    answeredNanos = loop.clock().nanos();
+    news.noteAnswer(path, answeredNanos);
   }
 
   /**

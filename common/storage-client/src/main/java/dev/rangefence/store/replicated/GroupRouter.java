@@ -30,7 +30,7 @@ final class GroupRouter implements GroupChannel.Listener {
   final Routes routes;
   private final Loop loop;
   private final Witness witness;
-  private final LeaderNews news;
+  private final Map<Integer, LeaderNews> news;
   private final Caller<StorageMessage> caller;
   private final Caller<StorageMessage> reads;
   private final List<Caller<StorageMessage>> lanes;
@@ -40,7 +40,7 @@ final class GroupRouter implements GroupChannel.Listener {
   private boolean ticking;
   private boolean closed;
 
-  GroupRouter(Network network, Loop loop, List<Address> controllers, Witness witness, LeaderNews news) {
+  GroupRouter(Network network, Loop loop, List<Address> controllers, Witness witness, Map<Integer, LeaderNews> news) {
     this.news = news;
     this.witness = witness;
     this.loop = loop;
@@ -159,6 +159,6 @@ final class GroupRouter implements GroupChannel.Listener {
   private GroupChannel channel(int group) {
     return channels.computeIfAbsent(
         group,
-        _ -> new GroupChannel(group, loop, new GroupChannel.Callers(caller, lanes.get(Lane.numberOf(group)), reads), witness, news, this));
+        _ -> new GroupChannel(group, loop, new GroupChannel.Callers(caller, lanes.get(Lane.numberOf(group)), reads), witness, news.computeIfAbsent(group, _ -> new LeaderNews(loop.clock().nanos())), this));
   }
 }

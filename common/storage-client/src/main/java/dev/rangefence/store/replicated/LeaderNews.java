@@ -1,23 +1,47 @@
 package dev.rangefence.store.replicated;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * When each group's leader last answered any store of this process. In an overload one loop may
- * wait long for its next answer, while the others' show that the leader is there. From any thread.
+ * What the stores of one process tell each other of one group's leader. In an overload one loop may
+ * wait long for its next answer, while the others' show that the leader is there. And if it is not,
+ * one search will do for all, until that has found something. From any thread.
  */
 final class LeaderNews {
-  private record Answer(LeaderPath from, long nanos) {}
+  private static final long SEARCH_PAUSE_NANOS = Duration.ofMillis(75).toNanos();
 
-  private final Map<Integer, Answer> latest = new ConcurrentHashMap<>();
+  private @Nullable LeaderPath answered;
+  private long answeredNanos;
+  private long searchedNanos;
+  private long finds;
 
-  void answered(int group, LeaderPath from, long nowNanos) {
-    latest.put(group, new Answer(from, nowNanos));
+  LeaderNews(long nowNanos) {
+    searchedNanos = nowNanos - SEARCH_PAUSE_NANOS;
   }
 
-  boolean hasAnsweredSince(int group, LeaderPath leader, long sinceNanos) {
-    Answer answer = latest.get(group);
-    return answer != null && answer.from().equals(leader) && answer.nanos() - sinceNanos > 0;
+  synchronized void noteAnswer(LeaderPath from, long nowNanos) {
+    answered = from;
+    answeredNanos = nowNanos;
+  }
+
+  synchronized boolean hasAnsweredSince(LeaderPath leader, long sinceNanos) {
+    return leader.equals(answered) && answeredNanos - sinceNanos > 0;
+  }
+
+  /** Says whether the caller is the one to ask the members now. */
+  synchronized boolean takeTurn(long nowNanos) {
+    boolean free = nowNanos - searchedNanos >= SEARCH_PAUSE_NANOS;
+    searchedNanos = free ? nowNanos : searchedNanos;
+    return free;
+  }
+
+  /** Some store has found a leader that it did not have. */
+  synchronized void noteFind() {
+    finds++;
+  }
+
+  synchronized long finds() {
+    return finds;
   }
 }

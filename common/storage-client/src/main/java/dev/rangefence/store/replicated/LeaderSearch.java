@@ -30,6 +30,9 @@ final class LeaderSearch {
   interface Listener {
     void onNewLeader();
 
+    /** The leader that was known says that it still leads. */
+    void onStillLeading(LeaderPath path);
+
     void onNotLeading(LeaderPath path);
   }
 
@@ -84,10 +87,15 @@ final class LeaderSearch {
     }
   }
 
-  void askAll() {
+  /** The members are being asked, if not by this search then by another of the process. */
+  void expectAnswer() {
     if (unansweredSinceNanos == null) {
       unansweredSinceNanos = clock.nanos();
     }
+  }
+
+  void askAll() {
+    expectAnswer();
     boolean relayToo = relaying || isSilent();
     for (Address member : Stream.concat(listed.stream(), reported.stream()).toList()) {
       ask(new LeaderPath(member, false));
@@ -144,8 +152,9 @@ final class LeaderSearch {
       term = standing.term();
       confirm(path);
       listener.onNewLeader();
-    } else {
+    } else if (path.equals(leader)) {
       confirm(path);
+      listener.onStillLeading(path);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.rangefence.store.replicated;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -25,7 +27,7 @@ final class ReplicatedOpener implements Store.Opener {
   private final Network network;
   private final List<Address> controllers;
   private final Witness witness = new Witness();
-  private final LeaderNews news = new LeaderNews();
+  private final Map<Integer, LeaderNews> news = new ConcurrentHashMap<>();
   private final SequencedMap<ReplicatedStore, Loop> open = new LinkedHashMap<>();
   private @Nullable WitnessReporter reporter;
   private @Nullable RouteWatch routes;

@@ -69,7 +69,7 @@ public final class ReplicatedStore implements Store {
       Loop loop,
       List<Address> controllers,
       Witness witness,
-      LeaderNews news,
+      Map<Integer, LeaderNews> news,
       Consumer<Store> onClose) {
     this.loop = loop;
     this.router = new GroupRouter(network, loop, controllers, witness, news);

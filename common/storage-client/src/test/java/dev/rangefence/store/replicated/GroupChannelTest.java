@@ -35,7 +35,7 @@ final class GroupChannelTest implements GroupChannel.Listener {
   private final SimProcess node = world.process("storage-1", Role.STORAGE);
   private final SimProcess cache = world.process("cache-1", Role.CACHE);
   private final List<PendingRequest> retried = new ArrayList<>();
-  private final LeaderNews news = new LeaderNews();
+  private final LeaderNews news = new LeaderNews(cache.loop().clock().nanos());
   private final GroupChannel channel =
       new GroupChannel(
           1,
