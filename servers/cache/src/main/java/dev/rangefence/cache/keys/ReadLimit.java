@@ -24,6 +24,9 @@ final class ReadLimit {
   /** The delay follows the limit, so a round that went all the way would overshoot. */
   private static final double STEP = 0.25;
 
+  /** A round takes as long as the queue, so one very late answer must cut the limit by itself. */
+  private static final int MAX_EXCESS = 8;
+
   private double limit = FIRST;
   private long roundSinceNanos;
   private long quickestNanos = Long.MAX_VALUE;
@@ -48,6 +51,7 @@ final class ReadLimit {
   /** A read has ended in any other way. */
   void ended(int inFlight, long sentNanos, long nowNanos) {
     mostInFlight = Math.max(mostInFlight, inFlight);
+    limit = Math.clamp(MAX_EXCESS * fitting(nowNanos - sentNanos), 1, limit);
     if (sentNanos - roundSinceNanos >= 0) {
       quickestNanos = Math.min(quickestNanos, nowNanos - sentNanos);
       answers++;
@@ -57,9 +61,12 @@ final class ReadLimit {
     }
   }
 
+  private static double fitting(long delayNanos) {
+    return MAX * Math.exp(-Math.log(2) * delayNanos / HALVING_NANOS);
+  }
+
   private double nextLimit() {
-    double fitting = MAX / Math.pow(2, quickestNanos / HALVING_NANOS);
-    double next = limit * Math.clamp(Math.pow(fitting / limit, STEP), 0.5, 2);
+    double next = limit * Math.clamp(Math.pow(fitting(quickestNanos) / limit, STEP), 0.5, 2);
     return 2 * mostInFlight > reads() ? next : Math.min(next, Math.max(FIRST, limit / 2));
   }
 
