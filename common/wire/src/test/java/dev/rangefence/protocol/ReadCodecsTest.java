@@ -40,6 +40,18 @@ final class ReadCodecsTest {
   }
 
   @Property
+  void aReadsTimeoutIsAnOptionalFieldThatOldServersSkip(@ForAll @IntRange(max = 60_000) int millis) {
+    AskBatch asks = new AskBatch(1).add(Key.of("k"), 0, false);
+    byte[] without = CODEC.encode(new Request.Read(7, false, asks));
+    byte[] with = CODEC.encode(new Request.Read(7, false, false, false, asks, millis));
+
+    assertThat(with).startsWith(without).hasSize(without.length + 2 + with[without.length + 1]);
+    assertThat(((Request.Read) CODEC.decode(with)).timeoutMillis()).isEqualTo(millis);
+    assertThat(((Request.Read) CODEC.decode(without)).timeoutMillis())
+        .isEqualTo(Request.Read.NO_TIMEOUT);
+  }
+
+  @Property
   void keysInAFrameGetThePositionsAndHashesOfKeys(
       @ForAll List<@Chars({'{', '}', 'a', 'b'}) @StringLength(max = 30) String> names) {
     List<Key> keys = names.stream().map(Key::of).toList();

@@ -58,6 +58,10 @@ final class SimLoop implements Loop {
     return process.name();
   }
 
+  boolean hasWork() {
+    return !ready.isEmpty();
+  }
+
   void wake() {
     if (!awake && !ready.isEmpty()) {
       awake = true;
@@ -68,10 +72,10 @@ final class SimLoop implements Loop {
 
   private void runOne() {
     awake = false;
-    if (process.core().busyNanos() > 0) {
+    if (process.running() && process.core().isTaken(this, process.loops())) {
       wake();
     } else if (process.running()) {
-      world.runOn(this, ready.remove());
+      process.core().run(this, ready.remove());
       wake();
     }
   }

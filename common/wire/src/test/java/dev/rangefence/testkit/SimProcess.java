@@ -150,6 +150,11 @@ public final class SimProcess implements Network, Server {
     served.put(protocol.name(), new Served<>(loops, accept));
   }
 
+  /** Turns new links of this protocol down, as a process of a release without it does. */
+  public void stopServing(Protocol<?> protocol) {
+    served.remove(protocol.name());
+  }
+
   @SuppressWarnings("unchecked") // A protocol's name decides its type of message.
   <M> void accept(SimLink<M> dialer, Protocol<M> protocol, Peer caller) {
     Served<M> service = (Served<M>) served.get(protocol.name());
@@ -164,6 +169,10 @@ public final class SimProcess implements Network, Server {
       Loop loop = service.loops().get(accepted++ % service.loops().size());
       new SimLink<>(world, this, caller.name(), protocol, loop).accept(dialer, service.accept());
     }
+  }
+
+  List<SimLoop> loops() {
+    return loops;
   }
 
   List<SimLink<?>> links() {

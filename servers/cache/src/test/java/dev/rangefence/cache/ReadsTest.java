@@ -380,6 +380,51 @@ final class ReadsTest extends Story {
   }
 
   @Test
+  void allLoopsShareOneWindowAndASlowReadKeepsItsPermit() {
+    a.stores().reads.shut();
+    for (int tenth = 0; tenth < 10; tenth++) {
+      client.getAll(keys("q" + tenth + "-", 100));
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(a.stores().valuesRead).isEqualTo(128);
+  }
+
+  @Test
+  void aMissWhoseReaderHasLeftIsNotSentFromAQueueButIsKeptIfThereIsNone() {
+    Runnable storageSpeedsUp = a.stores().reads.shut();
+    client.getAll(keys("first", 128));
+    settle();
+    client.timeoutMillis = 10;
+    CompletableFuture<String> hasty = client.get("hasty");
+    world.runFor(Duration.ofMillis(50));
+    storageSpeedsUp.run();
+    assertThat(await(hasty)).isEqualTo("OVERLOADED");
+    assertThat(a.stores().valuesRead).isEqualTo(128);
+
+    client.timeoutMillis = 0;
+    assertThat(await(client.get("hasty"))).isEqualTo("absent");
+  }
+
+  @Test
+  void anOwnerKeepsItsReadersWhileStorageRefusesOthers() {
+    seed("k", "v");
+    a.owner().showBackup(b.identity());
+    Runnable letReadsReturn = a.stores().reads.shut();
+    CompletableFuture<String> slow = client.get("k");
+    settle();
+    a.stores().refusesValues = true;
+    client.retry();
+    for (int tenth = 0; tenth < 20; tenth++) {
+      assertThat(await(client.get("other"))).isEqualTo("OVERLOADED");
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    letReadsReturn.run();
+    assertThat(await(slow)).isEqualTo("v");
+  }
+
+  @Test
   void aHugeReplyWaitsForAClientThatDoesNotRead() {
     String[] keys = keys("k", 40);
     String value = "x".repeat(1 << 20);

@@ -326,7 +326,7 @@ class LeaseTest extends Story {
 
   @Test
   void aServerThatShedsLikeTheOthersIsNotEmptiedForBeingLate() {
-    complainWhile(List.of(a, b));
+    complainWhile(List.of(a, b, c));
     assertThat(a.events).isEmpty();
   }
 
@@ -338,7 +338,7 @@ class LeaseTest extends Story {
 
   @Test
   void soIsOneWhoseReadersOverloadItsBackups() {
-    complainWhile(List.of(b));
+    complainWhile(List.of(b, c));
     assertThat(cluster.statusOf(a).state()).isEqualTo(State.UNFIT);
   }
 
