@@ -27,7 +27,13 @@ public sealed interface Request extends CacheMessage {
    *     #NO_TIMEOUT}. It only saves work, so it may start afresh when the request arrives
    */
   @Tag(1)
-  record Read(long mapEpoch, boolean backup, boolean smallOnly, boolean takesLeases, AskBatch asks, int timeoutMillis)
+  record Read(
+      long mapEpoch,
+      boolean backup,
+      boolean smallOnly,
+      boolean takesLeases,
+      AskBatch asks,
+      int timeoutMillis)
       implements Request {
     public static final int LARGE_BYTES = 1 << 20;
 
@@ -39,12 +45,12 @@ public sealed interface Request extends CacheMessage {
     static final Codec<Read> CODEC =
         Codec.of(
             (read, out) -> {
-                AskBatch.CODEC.write(
-                    read.asks,
-                    out.writeLong(read.mapEpoch)
-                        .writeBoolean(read.backup)
-                        .writeBoolean(read.smallOnly)
-                        .writeBoolean(read.takesLeases));
+              AskBatch.CODEC.write(
+                  read.asks,
+                  out.writeLong(read.mapEpoch)
+                      .writeBoolean(read.backup)
+                      .writeBoolean(read.smallOnly)
+                      .writeBoolean(read.takesLeases));
               if (read.timeoutMillis != NO_TIMEOUT) {
                 out.writeByte(TIMEOUT_FIELD).writeByte(Integer.BYTES).writeInt(read.timeoutMillis);
               }
@@ -56,7 +62,9 @@ public sealed interface Request extends CacheMessage {
                     in.readBoolean(),
                     in.readBoolean(),
                     AskBatch.CODEC.read(in),
-                    OpenEndedCodec.enterField(TIMEOUT_FIELD, Integer.BYTES, in) ? in.readInt() : NO_TIMEOUT));
+                    OpenEndedCodec.enterField(TIMEOUT_FIELD, Integer.BYTES, in)
+                        ? in.readInt()
+                        : NO_TIMEOUT));
 
     /** A read that takes values of any size, and no lease unasked, and has no timeout. */
     public Read(long mapEpoch, boolean backup, AskBatch asks) {

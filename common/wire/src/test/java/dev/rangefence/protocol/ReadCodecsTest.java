@@ -40,7 +40,8 @@ final class ReadCodecsTest {
   }
 
   @Property
-  void aReadsTimeoutIsAnOptionalFieldThatOldServersSkip(@ForAll @IntRange(max = 60_000) int millis) {
+  void aReadsTimeoutIsAnOptionalFieldThatOldServersSkip(
+      @ForAll @IntRange(max = 60_000) int millis) {
     AskBatch asks = new AskBatch(1).add(Key.of("k"), 0, false);
     byte[] without = CODEC.encode(new Request.Read(7, false, asks));
     byte[] with = CODEC.encode(new Request.Read(7, false, false, false, asks, millis));

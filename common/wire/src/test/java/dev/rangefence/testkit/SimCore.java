@@ -1,9 +1,9 @@
 package dev.rangefence.testkit;
 
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The one core that a process's loops share. Work costs nothing until a test sets a price, and from

@@ -45,7 +45,8 @@ public final class SimWires {
 
     long waitNanos(int bytes, long nowNanos) {
       messages++;
-      freeAtNanos = Math.max(freeAtNanos, nowNanos) + nanosPerMessage + (long) (nanosPerByte * bytes);
+      freeAtNanos =
+          Math.max(freeAtNanos, nowNanos) + nanosPerMessage + (long) (nanosPerByte * bytes);
       return freeAtNanos - nowNanos;
     }
   }

@@ -171,8 +171,7 @@ final class Nemesis {
       case SILENCE_CONTROLLERS_IN_MID_MOVE -> silenceInMidMove(position);
       case HOLD_ONE_WAY -> holdOneWay(pick(everybody), pick(everybody));
       case STALL_WRITE -> stall(Nemesis::isWrite);
-      case STALL_READ_REPLY ->
-          stall(Nemesis::isValue);
+      case STALL_READ_REPLY -> stall(Nemesis::isValue);
       case CUT_OWNER_FROM_ONE_STORAGE_NODE -> holdOneWay(owner(), pick(cluster.storage));
       case REISSUE_TOKEN -> cluster.observer.run(() -> reissueToken(workload.focus()));
       case REPEAT_VERSION -> cluster.observer.run(() -> repeatVersion(workload.focus()));

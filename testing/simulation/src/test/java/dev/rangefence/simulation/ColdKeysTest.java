@@ -11,18 +11,13 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.CacheStats.Count;
-import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
 import java.nio.file.FileSystem;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,13 +57,20 @@ class ColdKeysTest {
   }
 
   @ParameterizedTest(name = "{0} servers of {1} loops, {2} times what storage''s {3} can do")
-  @CsvSource({"9, 1, 2, CORES", "9, 8, 2, CORES", "9, 8, 10, CORES", "36, 8, 4, CORES",
-    "9, 8, 4, BANDWIDTH"})
+  @CsvSource({
+    "9, 1, 2, CORES",
+    "9, 8, 2, CORES",
+    "9, 8, 10, CORES",
+    "36, 8, 4, CORES",
+    "9, 8, 4, BANDWIDTH"
+  })
   void storageWorksForTheCacheAndRecovers(int servers, int loops, int times, Scarce scarce) {
     start(servers, loops);
-    List<RangefenceClient> crowd = SimCluster.names("crowd", 8).stream().map(name -> client(cluster, name)).toList();
+    List<RangefenceClient> crowd =
+        SimCluster.names("crowd", 8).stream().map(name -> client(cluster, name)).toList();
     RangefenceClient light = client(cluster, "light");
-    world.await(light.getAllAsync(IntStream.range(0, WARM_KEYS).mapToObj(ColdKeysTest::key).toList()));
+    world.await(
+        light.getAllAsync(IntStream.range(0, WARM_KEYS).mapToObj(ColdKeysTest::key).toList()));
     starve(scarce);
     int capacity = storageCapacity();
     Supplier<CompletableFuture<?>> query =
@@ -179,6 +181,8 @@ class ColdKeysTest {
   }
 
   private long count(Count count) {
-    return cluster.caches.stream().mapToLong(name -> cluster.cache(name).cache().count(count)).sum();
+    return cluster.caches.stream()
+        .mapToLong(name -> cluster.cache(name).cache().count(count))
+        .sum();
   }
 }

@@ -15,16 +15,12 @@ import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.link.Role;
-import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +67,8 @@ class OverloadTest {
     RangefenceClient light = client(cluster, "light");
     cluster.storage.forEach(name -> world.wires().limit(name, 1000));
     offer(world, 4000, 4, () -> write(flooder, ofSeconds(10)));
-    List<CompletableFuture<WriteOutcome>> writes = offer(world, 25, 4, () -> write(light, ofMillis(300)));
+    List<CompletableFuture<WriteOutcome>> writes =
+        offer(world, 25, 4, () -> write(light, ofMillis(300)));
 
     world.runFor(ofSeconds(5));
 

@@ -54,12 +54,13 @@ final class Pipe {
 
   void obey(List<Rule> rules, Bottleneck shared) {
     change(() -> {
-        bottleneck = shared;
-        fault =
-            rules.stream()
-                .filter(rule -> rule.appliesTo(sender, receiver))
-                .max(Comparator.comparing(Rule::effect).thenComparingLong(Rule::delayNanos))
-                .orElse(null);});
+      bottleneck = shared;
+      fault =
+          rules.stream()
+              .filter(rule -> rule.appliesTo(sender, receiver))
+              .max(Comparator.comparing(Rule::effect).thenComparingLong(Rule::delayNanos))
+              .orElse(null);
+    });
   }
 
   /**
@@ -116,7 +117,9 @@ final class Pipe {
         lostBytes = true;
         sharedRoom.release(charged ? bytes.length : 0);
       } else {
-        queue.add(new Chunk(bytes, System.nanoTime(), crossedNanos(bytes.length), charged ? bytes.length : 0));
+        queue.add(
+            new Chunk(
+                bytes, System.nanoTime(), crossedNanos(bytes.length), charged ? bytes.length : 0));
         queuedBytes += bytes.length;
       }
       changed.signalAll();

@@ -92,6 +92,7 @@ final class RulesInForce {
 
   private void publish() {
     List<Rule> inForce = rules();
-    connections.forEach(connection -> connection.pipes().forEach(pipe -> pipe.obey(inForce, bottleneck)));
+    connections.forEach(
+        connection -> connection.pipes().forEach(pipe -> pipe.obey(inForce, bottleneck)));
   }
 }

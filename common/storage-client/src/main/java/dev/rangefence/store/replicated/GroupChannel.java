@@ -1,22 +1,22 @@
 package dev.rangefence.store.replicated;
 
-import dev.rangefence.store.replicated.StorageMessage.ReadEach;
-import dev.rangefence.store.replicated.StorageMessage.FoundEach;
-import dev.rangefence.store.replicated.StorageMessage.Found;
-import dev.rangefence.store.Stored;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.CallFailure;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.Witness;
+import dev.rangefence.store.replicated.StorageMessage.Found;
+import dev.rangefence.store.replicated.StorageMessage.FoundEach;
 import dev.rangefence.store.replicated.StorageMessage.FromLeader;
 import dev.rangefence.store.replicated.StorageMessage.InDoubt;
 import dev.rangefence.store.replicated.StorageMessage.InstallEach;
 import dev.rangefence.store.replicated.StorageMessage.Installed;
 import dev.rangefence.store.replicated.StorageMessage.InstalledEach;
+import dev.rangefence.store.replicated.StorageMessage.ReadEach;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Shed;
 import dev.rangefence.store.replicated.StorageMessage.Standing;
@@ -101,7 +101,8 @@ final class GroupChannel implements LeaderSearch.Listener {
 
   private final Deque<PendingRequest> reads = new ArrayDeque<>();
   private final Deque<PendingRequest> misses = new ArrayDeque<>();
-  private final List<Deque<PendingRequest>> queues = List.of(installs, writes, hurried, reads, misses);
+  private final List<Deque<PendingRequest>> queues =
+      List.of(installs, writes, hurried, reads, misses);
   private final Map<Long, Attempt> inFlight = new LinkedHashMap<>();
   private long lastAttempt;
   private int readsInFlight;
@@ -119,12 +120,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private boolean gathering;
 
   GroupChannel(
-      int group,
-      Loop loop,
-      Callers callers,
-      Witness witness,
-      LeaderNews news,
-      Listener listener) {
+      int group, Loop loop, Callers callers, Witness witness, LeaderNews news, Listener listener) {
     this.lane = new Lane(group, callers.lane(), loop.clock());
     this.readLane = new Lane(group, callers.reads(), loop.clock());
     this.witness = witness;
@@ -255,7 +251,11 @@ final class GroupChannel implements LeaderSearch.Listener {
       send(reads.remove(), leader);
     }
     while (!misses.isEmpty() && !gathering) {
-      send(readLane.isOpenTo(leader) ? PendingRequest.readTogether(take(misses, MISSES_PER_MESSAGE), loop.clock().nanos()) : misses.remove(), leader);
+      send(
+          readLane.isOpenTo(leader)
+              ? PendingRequest.readTogether(take(misses, MISSES_PER_MESSAGE), loop.clock().nanos())
+              : misses.remove(),
+          leader);
     }
   }
 
@@ -309,8 +309,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     return pending.request instanceof InstallEach || pending.isMiss() ? LONG_TIMEOUT : CALL_TIMEOUT;
   }
 
-  private void hear(
-      Attempt attempt, @Nullable StorageMessage reply, @Nullable Throwable failure) {
+  private void hear(Attempt attempt, @Nullable StorageMessage reply, @Nullable Throwable failure) {
     PendingRequest pending = attempt.pending();
     LeaderPath from = attempt.to();
     if (reply instanceof FromLeader(GroupMark position, Reply answer) && witness.accept(position)) {
@@ -423,7 +422,8 @@ final class GroupChannel implements LeaderSearch.Listener {
   }
 
   private boolean isStuckMiss(Attempt attempt, long now) {
-    long heardNanos = attempt.pending().request instanceof ReadEach ? readAnsweredNanos : answeredNanos;
+    long heardNanos =
+        attempt.pending().request instanceof ReadEach ? readAnsweredNanos : answeredNanos;
     return attempt.pending().isMiss()
         && Math.min(now - attempt.sentNanos(), now - heardNanos) >= CALL_TIMEOUT.toNanos();
   }

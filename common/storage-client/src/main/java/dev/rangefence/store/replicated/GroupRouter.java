@@ -40,7 +40,12 @@ final class GroupRouter implements GroupChannel.Listener {
   private boolean ticking;
   private boolean closed;
 
-  GroupRouter(Network network, Loop loop, List<Address> controllers, Witness witness, Map<Integer, LeaderNews> news) {
+  GroupRouter(
+      Network network,
+      Loop loop,
+      List<Address> controllers,
+      Witness witness,
+      Map<Integer, LeaderNews> news) {
     this.news = news;
     this.witness = witness;
     this.loop = loop;
@@ -159,6 +164,13 @@ final class GroupRouter implements GroupChannel.Listener {
   private GroupChannel channel(int group) {
     return channels.computeIfAbsent(
         group,
-        _ -> new GroupChannel(group, loop, new GroupChannel.Callers(caller, lanes.get(Lane.numberOf(group)), reads), witness, news.computeIfAbsent(group, _ -> new LeaderNews(loop.clock().nanos())), this));
+        _ ->
+            new GroupChannel(
+                group,
+                loop,
+                new GroupChannel.Callers(caller, lanes.get(Lane.numberOf(group)), reads),
+                witness,
+                news.computeIfAbsent(group, _ -> new LeaderNews(loop.clock().nanos())),
+                this));
   }
 }

@@ -1,7 +1,7 @@
 package dev.rangefence.store.replicated;
 
-import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.time.Clock;

@@ -1,20 +1,20 @@
 package dev.rangefence.store.replicated;
 
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import dev.rangefence.store.replicated.StorageMessage.ReadEach;
-import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.InstallEach;
+import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.ReadEach;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** One request on its way to an answer, through any number of redirects. */
 final class PendingRequest {

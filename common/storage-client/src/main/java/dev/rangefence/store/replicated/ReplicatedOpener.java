@@ -1,7 +1,5 @@
 package dev.rangefence.store.replicated;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -13,13 +11,15 @@ import dev.rangefence.store.directory.WitnessReporter;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One process's stores. They share news of the leaders, a witness and a watch on the routes, which run on the loop of
- * the oldest open one.
+ * One process's stores. They share news of the leaders, a witness and a watch on the routes, which
+ * run on the loop of the oldest open one.
  */
 final class ReplicatedOpener implements Store.Opener {
   private static final Duration REPORT_PAUSE = Duration.ofMillis(250);
@@ -39,7 +39,8 @@ final class ReplicatedOpener implements Store.Opener {
 
   @Override
   public synchronized Store open(Loop loop) {
-    ReplicatedStore store = new ReplicatedStore(network, loop, controllers, witness, news, this::closed);
+    ReplicatedStore store =
+        new ReplicatedStore(network, loop, controllers, witness, news, this::closed);
     open.put(store, loop);
     keepReporting();
     return store;

@@ -104,9 +104,7 @@ public final class ReplicatedStore implements Store {
     PendingRequest pending =
         new PendingRequest(request.key().position(), request, loop.clock().nanos());
     pending.wantFor(wantedNanos);
-    return router
-        .send(pending)
-        .thenApply(reply -> expect(Found.class, reply).stored());
+    return router.send(pending).thenApply(reply -> expect(Found.class, reply).stored());
   }
 
   @Override

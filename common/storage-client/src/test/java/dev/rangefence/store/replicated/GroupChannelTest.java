@@ -40,10 +40,12 @@ final class GroupChannelTest implements GroupChannel.Listener {
       new GroupChannel(
           1,
           cache.loop(),
-          new GroupChannel.Callers(new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
-          new Caller<>(cache, LANE, cache.loop()), new Caller<>(cache, StorageMessage.READS, cache.loop())),
+          new GroupChannel.Callers(
+              new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
+              new Caller<>(cache, LANE, cache.loop()),
+              new Caller<>(cache, StorageMessage.READS, cache.loop())),
           new Witness(),
- news,
+          news,
           this);
   private boolean laneIsSilent;
   private Standing standing = new Standing(true, 1, List.of());

@@ -10,7 +10,6 @@ import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Counters;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.reads.Reads.Want;
-import java.util.concurrent.TimeUnit;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Limits;
@@ -22,6 +21,7 @@ import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -185,7 +185,13 @@ public final class KeysCall extends Call {
     // A backup that stands in would have to read a declined value from storage again.
     boolean smallOnly = backup ? !responsible : largeLength == 0;
     long leftMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - reads.clock().nanos()) + 1;
-    return new Request.Read(mapEpoch, backup, smallOnly, !backup && copies.takesLeases(), asks, (int) Math.min(Request.Read.NO_TIMEOUT, leftMillis));
+    return new Request.Read(
+        mapEpoch,
+        backup,
+        smallOnly,
+        !backup && copies.takesLeases(),
+        asks,
+        (int) Math.min(Request.Read.NO_TIMEOUT, leftMillis));
   }
 
   @Override

@@ -103,11 +103,12 @@ final class BackupReads {
     }
 
     @Override
-  public long nanosLeft(long nowNanos) {
-    return Math.max(Reader.nanosLeft(rounds.sent, nowNanos), Reader.nanosLeft(rounds.gathering, nowNanos));
-  }
+    public long nanosLeft(long nowNanos) {
+      return Math.max(
+          Reader.nanosLeft(rounds.sent, nowNanos), Reader.nanosLeft(rounds.gathering, nowNanos));
+    }
 
-  @Override
+    @Override
     public boolean isWanted() {
       return !answered;
     }

@@ -156,11 +156,11 @@ final class Mark {
     }
 
     @Override
-  public long nanosLeft(long nowNanos) {
-    return Reader.nanosLeft(readers, nowNanos);
-  }
+    public long nanosLeft(long nowNanos) {
+      return Reader.nanosLeft(readers, nowNanos);
+    }
 
-  @Override
+    @Override
     public boolean isWanted() {
       return questions.contains(this);
     }

@@ -112,7 +112,7 @@ final class ReadWindow {
     return Math.max(0, turn.backup ? Math.min(room, share) : room);
   }
 
-  private void count(Turn turn, int permits) {
+  private synchronized void count(Turn turn, int permits) {
     out += permits;
     outForBackups += turn.backup ? permits : 0;
   }

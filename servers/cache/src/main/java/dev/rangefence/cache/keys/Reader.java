@@ -1,9 +1,9 @@
 package dev.rangefence.cache.keys;
 
-import java.util.List;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
+import java.util.List;
 
 /** Waits for one key that was not a hit. It gets exactly one answer, on any thread. */
 public interface Reader {

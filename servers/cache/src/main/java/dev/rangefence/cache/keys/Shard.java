@@ -61,8 +61,7 @@ final class Shard {
     this.recentWrites = new RecentWrites(loop.clock());
     this.sightings = new Sightings(loop.clock());
     this.fills = new ReadQueues(this, windows, false);
-    this.backupReads =
-        new BackupReads(this, new ReadQueues(this, windows, true));
+    this.backupReads = new BackupReads(this, new ReadQueues(this, windows, true));
     this.overlaps = new Overlaps(this);
     this.silence = new StorageSilence(loop, shared.ownership(), windows);
     this.listings = new Listings(this, listingMemory);

@@ -1,7 +1,5 @@
 package dev.rangefence.cache.keys;
 
-import java.util.function.LongPredicate;
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
@@ -20,9 +18,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 

@@ -1,6 +1,5 @@
 package dev.rangefence.cache.owner;
 
-import java.util.function.LongSupplier;
 import dev.rangefence.cache.owner.Sampler.Samples;
 import dev.rangefence.control.lease.LoadReport;
 import dev.rangefence.control.lease.LoadReport.Complaint;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,10 @@ final class LoadMeter {
    * @param slow this server, if its own links are slow, when its word on others counts for little
    */
   @Nullable LoadReport poll(
-      LongFunction<@Nullable Interval> rangeAt, RangeMap map, @Nullable CacheServer slow, LongSupplier shedCount) {
+      LongFunction<@Nullable Interval> rangeAt,
+      RangeMap map,
+      @Nullable CacheServer slow,
+      LongSupplier shedCount) {
     long elapsedNanos = clock.nanos() - periodStartNanos;
     if (elapsedNanos < PERIOD_NANOS) {
       return null;

@@ -344,7 +344,11 @@ public final class OwnerAgent implements Ownership {
           warmth != null && warmth.isWarming(),
           leaving,
           storageWatch.troubleAt(),
-          load.poll(holdings::rangeAt, map, links.areSlow() ? keeper.self() : null, dataPath()::shedCount));
+          load.poll(
+              holdings::rangeAt,
+              map,
+              links.areSlow() ? keeper.self() : null,
+              dataPath()::shedCount));
     }
 
     @Override

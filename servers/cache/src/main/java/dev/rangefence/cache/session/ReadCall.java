@@ -1,7 +1,5 @@
 package dev.rangefence.cache.session;
 
-import java.util.function.LongPredicate;
-import java.util.concurrent.TimeUnit;
 import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Hits;
@@ -28,6 +26,8 @@ import dev.rangefence.store.Stored;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /**
  * One multi-key read, on its link's loop. Hits are answered here and now, a frame at a time, and

@@ -32,7 +32,7 @@ final class ReadLimitTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 9, 72, 600, 2000})
   void aFleetOfAnySizeKeepsAGroupBusyAndItsQueueWithinAboutASecond(int servers) {
-    IntToLongFunction queue = reads -> MILLISECOND + reads * servers * SECOND / 2500;
+    IntToLongFunction queue = reads -> MILLISECOND + SECOND * reads * servers / 2500;
     fill(30, queue);
 
     for (int round = 0; round < 10; round++) {

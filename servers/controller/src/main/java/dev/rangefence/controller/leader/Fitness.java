@@ -91,7 +91,8 @@ final class Fitness {
       Evidence against = server.evidence;
       boolean here = leases.isPresent(server);
       checkStorage(server, against, here && 3 * suspects <= 2L * present.size());
-      boolean complained = here && isShunned(server, complaints) && !(overloaded && server.report.isShedding());
+      boolean complained =
+          here && isShunned(server, complaints) && !(overloaded && server.report.isShedding());
       checkClients(server, against, complained && 3 * shunned <= 2L * present.size());
       if (server.storageTroubleAt == null && leaderTerm.nanos() - against.banEndNanos >= 0) {
         server.unfit = false;

@@ -1,10 +1,10 @@
 package dev.rangefence.storage.group;
 
-import dev.rangefence.store.replicated.StorageMessage.FoundEach;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.replicated.StorageMessage.Found;
+import dev.rangefence.store.replicated.StorageMessage.FoundEach;
 import dev.rangefence.store.replicated.StorageMessage.Later;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Scanned;

@@ -1,10 +1,5 @@
 package dev.rangefence.storage.group;
 
-import dev.rangefence.store.replicated.StorageMessage.ReadEach;
-import dev.rangefence.store.replicated.StorageMessage.FoundEach;
-import dev.rangefence.store.Stored;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
@@ -19,13 +14,16 @@ import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
+import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.replicated.StorageMessage.Found;
+import dev.rangefence.store.replicated.StorageMessage.FoundEach;
 import dev.rangefence.store.replicated.StorageMessage.Highest;
 import dev.rangefence.store.replicated.StorageMessage.Later;
 import dev.rangefence.store.replicated.StorageMessage.ListKeys;
 import dev.rangefence.store.replicated.StorageMessage.Listed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.ReadEach;
 import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
@@ -33,11 +31,13 @@ import dev.rangefence.store.replicated.StorageMessage.Scan;
 import dev.rangefence.store.replicated.StorageMessage.Scanned;
 import dev.rangefence.store.replicated.StorageMessage.Shed;
 import dev.rangefence.store.replicated.StorageMessage.Versions;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -59,7 +59,9 @@ import org.jspecify.annotations.Nullable;
 final class QuorumReads {
   private static final int MAX_OPEN_KEYS = 16_384;
 
-  /** Cache servers' windows mostly keep the queue shorter, which costs storage less than refusals. */
+  /**
+   * Cache servers' windows mostly keep the queue shorter, which costs storage less than refusals.
+   */
   private static final long STANDING_NANOS = Duration.ofMillis(500).toNanos();
 
   /** For how long a store waits for an answer, if it does not say. */
@@ -67,9 +69,7 @@ final class QuorumReads {
 
   private static final Reply OVERLOADED = new Shed(WriteResult.Reason.OVERLOADED);
 
-  /**
-   * Keys that share a view and a thread. A few at a time, as any of them may wait for the disk.
-   */
+  /** Keys that share a view and a thread. A few at a time, as any of them may wait for the disk. */
   private static final int CHUNK = 16;
 
   private static final int MAX_RUNNING_CHUNKS = 8;
@@ -273,7 +273,9 @@ final class QuorumReads {
       Supplier<Function<Records, Reply>> plan) {
     LongSupplier shown = () -> term.unrecorded().behind(positions);
     return admit(
-        new Open(positions, shown, brief, plan, stay, new CompletableFuture<>()), byLease, MAX_OPEN_KEYS);
+        new Open(positions, shown, brief, plan, stay, new CompletableFuture<>()),
+        byLease,
+        MAX_OPEN_KEYS);
   }
 
   private CompletableFuture<Reply> admit(Open open, boolean byLease, int maxOpenKeys) {

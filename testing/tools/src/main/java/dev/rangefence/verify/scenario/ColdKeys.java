@@ -1,10 +1,10 @@
 package dev.rangefence.verify.scenario;
 
-import dev.rangefence.cluster.Waiting;
 import static dev.rangefence.verify.scenario.Crowd.OVERLOADED;
 import static java.time.Duration.ZERO;
 
 import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
@@ -84,7 +84,8 @@ final class ColdKeys implements Scenario {
       long backupReads = -ClusterQueries.total(run, Count.BACKUP_READS);
       long startNanos = run.step("the readers turn to cold keys", () -> {});
       Outcomes queries = crowd.offer(TIMES_CAPACITY * capacity, ZERO, time, query);
-      Outcomes hits = light.offer(200, ZERO, time, Crowd.read(() -> List.of(Crowd.anyOf(warm)), value));
+      Outcomes hits =
+          light.offer(200, ZERO, time, Crowd.read(() -> List.of(Crowd.anyOf(warm)), value));
       Outcomes puts = light.offer(10, ZERO, time, Crowd.put(() -> Crowd.anyOf(own), value));
       Waiting.sleep(time);
       entries += ClusterQueries.entries(run);
@@ -95,8 +96,7 @@ final class ColdKeys implements Scenario {
 
       run.expect(
           "70% of storage's capacity goes to fills that are kept",
-          keptShare >= 0.7,
-          "%.0f%%".formatted(100 * keptShare));
+          keptShare >= 0.7, "%.0f%%".formatted(100 * keptShare));
       run.expect(
           "each query is answered or refused",
           crowd.await(queries).doneOr(OVERLOADED),

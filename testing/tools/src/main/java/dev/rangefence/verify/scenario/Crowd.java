@@ -1,6 +1,5 @@
 package dev.rangefence.verify.scenario;
 
-import java.util.concurrent.ThreadLocalRandom;
 import dev.rangefence.bench.load.Latencies;
 import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
@@ -27,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;

@@ -5,7 +5,6 @@ import static dev.rangefence.verify.scenario.Crowd.anyOf;
 import static dev.rangefence.verify.scenario.Crowd.noise;
 import static dev.rangefence.verify.scenario.Crowd.store;
 
-import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.core.Bytes;
@@ -18,8 +17,6 @@ import dev.rangefence.verify.scenario.Crowd.Outcomes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
