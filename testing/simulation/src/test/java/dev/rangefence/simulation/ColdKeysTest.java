@@ -96,7 +96,7 @@ class ColdKeysTest {
     List<CompletableFuture<?>> afterwards = offer(world, ordinaryRate, 2, query);
     world.runFor(ofMillis(2500));
 
-    assertThat(fillsKept).as("fills kept").isGreaterThan(capacity * FLOOD_SECONDS * 7L / 10);
+    assertThat(fillsKept).as("fills kept").isGreaterThan(7L * capacity * FLOOD_SECONDS / 10);
     assertThat(unanswered(hits)).as("hits that failed").isZero();
     assertThat(unanswered(writes)).as("writes that failed").isZero();
     assertThat(backupReads).as("reads at backups").isLessThan(fillsKept / 100);
