@@ -35,7 +35,7 @@ Each rule is right for one fault. Together they make hits depend on storage havi
 
 ## What we would try
 
-None of this is built.
+**Outdated.** All of this has [since been built](misses-that-collapsed-storage.md), or was before.
 
 - A server's window of reads at storage is fixed for each group: 128 as owner and 32 as backup, for each loop. With 200 loops that is thousands for each group, or seconds of queue. It should shrink with storage's delay, as the window of writes does.
 - Storage should answer the controllers, and renewals, before any read.

@@ -1,0 +1,75 @@
+# Misses that collapsed storage
+
+Evidence: `ColdKeysTest`, which is seeded; `verify cold-keys`; and a rig of real processes on seven cores of a shared machine.
+The rig has nine cache servers of eight loops on three cores, three storage nodes held to 0.4 of one core, 60 clients and 500 moves a minute.
+Its readers turn to 60,000 keys that are not cached, in 1,500 queries of ten keys a second. Its figures are from single runs unless a range is given.
+
+## The problem
+
+The rig answered 0.6% of the queries in the first 25 s, and none after that, even at half the load. Storage read 3,400 to 5,500 keys a second, and the cache gained 250 to 500.
+A fifth of a light writer's writes committed at first. Four things fed each other:
+
+1. Each loop could have 256 reads at each group. The cache's own limit of 128 was none, since a read gave up its place after 100 ms.
+2. Storage queued 16,384 keys a group, oldest first, for callers that leave after 2 s and drop a late reply.
+3. After 500 ms the owner sent its readers to the backup, which read the same storage for a value that the owner did not get.
+4. Every waiting loop asked every member who leads, every 75 ms.
+
+[An earlier entry](a-fleet-that-fell-onto-storage.md) saw this on a large cluster, and named the window and the questions.
+
+## A simulation that can show it
+
+[The last rewrite of flow control](flow-control-for-reads.md) trusted a simulation in which a refusal was free. A process can now be given one core, with prices for messages, bytes and rows (`SimCore`), and a link can be given a bandwidth.
+The table has the fills that were kept in a flood of 10 s, as a share of what storage reads for a caller that keeps it just busy. Batches make it over 100%.
+
+| Servers and loops | Flood | Storage is short of | Before | Now |
+|---|---|---|---|---|
+| 9 of 1 | 2 times | cores | BEFORE1 | 104% |
+| 9 of 8 | 2 times | cores | BEFORE2 | 101% |
+| 9 of 8 | 10 times | cores | BEFORE3 | 102% |
+| 36 of 8 | 4 times | cores | BEFORE4 | 100% |
+| 9 of 8 | 4 times | bandwidth | BEFORE5 | 102% |
+
+Our first core gave the loops turns by tasks. Each reply then waited for a whole chunk of reads, and storage seemed silent when it was not. Loops now share it by time, as threads do.
+The harsher core was useful all the same. On it, 288 loops kept only 7% until they searched for leaders in turns and a very late answer cut the window at once, and 72% after that.
+
+## The window
+
+| Option | Result |
+|---|---|
+| A smaller constant | 32 for each loop still failed for 40 s. The right number depends on the fleet |
+| Only storage refuses, while its queue stands, and drops what has expired | Alone it changed nothing on the rig: 0.4% answered. The queue was in sockets and loops, where storage cannot see it. Kept, for a slow disk |
+| A window that aims at a queue of 100 ms above the quickest answer, and takes a delay that two cuts have not lowered for the new quickest | Fine in the simulation. On the rig it fell to between 1 and 6 reads, and the cache gained 600 entries a second, or 2,300 with batches and without backups |
+| **A window that halves for each 100 ms of delay, from 1,024** | 2,700 a second, and all keys were cached after 22 s. It is also shorter, and needs no estimate of the quickest answer |
+
+We had guessed that storage's delay is its queue. A starved node took 200 to 400 ms for a single read, and about 350 ms for 200, since a read changes threads four times and each waits for the core.
+Smaller windows also make smaller batches, which cost more for each key. Any fixed aim below that delay drives the window to one read. A window that is a function of the delay settles wherever the two meet.
+The price is a longer queue in an overload: about 350 ms for nine servers at a group that reads 2,500 keys a second, and 800 ms for 600. Writes wait that long too if they share the bottleneck.
+
+A round goes a quarter of the way to the fitting size, on a scale of logarithms, since the delay follows the window and a whole step would swing.
+But a round takes as long as the queue. So any one answer also caps the window at eight times what fits its delay.
+
+The loops share the window and not the queue. A reader may share only a question that is sent after it arrived, so its own loop must know when that is.
+Permits that come free collect at the first waiting loop until it runs, which keeps batches whole.
+
+`MissGate`, `ReadBudget` and `StalledMisses` are gone as classes, but two of their rules had to stay. An overloaded group turns first attempts away on the link's loop, as
+[the goodput of whole queries](where-a-surplus-waits.md) rests on that; it no longer does so for other groups. And an owner that hears nothing at all must still send its readers to the backup (`StorageSilence`).
+
+## Beside release 0.3
+
+The handshake demands equal versions of a protocol, and storage's messages have no optional fields. So the new request has a protocol name and a connection of its own, which is used once it has answered a probe.
+A new version would have cut old and new nodes off from each other. The probes back off to 16 s, since each costs an old node a handshake.
+A read's timeout is a duration, where a write has [a deadline](../docs/protocol.md) on the server's clock: it only saves work, so it may start afresh on arrival.
+
+## Overload is not silence
+
+- An owner keeps its readers while storage answers or refuses any of its loops. We did not judge each group by itself, as every election would then send that group's readers to backups.
+- A loop does not search while the leader answers any loop of its process, unless its own connection has been silent for a second. The loops take turns at searching, and all ask once one has found a leader.
+- A miss waits for 6 s while its connection brings other answers, so that a late value fills the cache.
+- The controllers ban no server that sheds while most others do. "While the others shed" alone would have spared a server that is cut off, whose readers overload its backups.
+  A server reports its shedding as a complaint that names nobody, which old controllers ignore.
+
+## What is left
+
+- Clients still send each key of a flood up to six times, and the rig's cache servers spend most of their three cores on refusals.
+- PostgreSQL is not told a read's timeout. Its queue is in the cache server, where the window bounds it.
+- Pages and versions have fixed limits for each loop, not the window.
