@@ -407,21 +407,27 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void anOwnerKeepsItsReadersWhileStorageRefusesOthers() {
+  void anOwnerKeepsItsReadersWhileStorageAnswersAnotherLoop() {
+    List<String> elsewhere =
+        Arrays.stream(keys("other", 100)).filter(key -> loopOf(key) != loopOf("k")).toList();
+    elsewhere.forEach(key -> seed(key, "o"));
     seed("k", "v");
     a.owner().showBackup(b.identity());
     Runnable letReadsReturn = a.stores().reads.shut();
     CompletableFuture<String> slow = client.get("k");
     settle();
-    a.stores().refusesValues = true;
-    client.retry();
-    for (int tenth = 0; tenth < 20; tenth++) {
-      assertThat(await(client.get("other"))).isEqualTo("OVERLOADED");
+    a.stores().reads.bypass();
+    for (String key : elsewhere.subList(0, 20)) {
+      assertThat(await(client.get(key))).isEqualTo("o");
       world.runFor(Duration.ofMillis(100));
     }
 
     letReadsReturn.run();
     assertThat(await(slow)).isEqualTo("v");
+  }
+
+  private int loopOf(String key) {
+    return a.cache().shared().entries().partitionOf(Key.of(key).position());
   }
 
   @Test
