@@ -1,5 +1,6 @@
 package dev.rangefence.storage;
 
+import java.util.concurrent.Future;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -146,7 +147,7 @@ final class ReadQueueStoriesTest {
 
   @Test
   void aLeaderThatRefusesIsNotSearchedForAndItsLateAnswersCount() {
-    CompletableFuture<Stored> first = backlogBehindAStalledDisk().getFirst();
+    List<CompletableFuture<Stored>> backlog = backlogBehindAStalledDisk();
     storage.world.runFor(ofMillis(550));
     for (int tenth = 0; tenth < 30; tenth++) {
       CompletableFuture<Stored> refused = miss(0, PATIENT);
@@ -159,6 +160,10 @@ final class ReadQueueStoriesTest {
     assertThat(sent).noneMatch(StorageMessage.WhoLeads.class::isInstance);
 
     storage.diskReads.complete(null);
-    assertThat(storage.world.await(first)).isEqualTo(Stored.ABSENT);
+    storage.world.runFor(AT_ONCE);
+    assertThat(backlog)
+        .as("those that had a thread")
+        .filteredOn(read -> read.state() == Future.State.SUCCESS)
+        .hasSizeGreaterThanOrEqualTo(128);
   }
 }
