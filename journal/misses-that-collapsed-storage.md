@@ -23,11 +23,11 @@ The table has the fills that were kept in a flood of 10 s, as a share of what st
 
 | Servers and loops | Flood | Storage is short of | Before | Now |
 |---|---|---|---|---|
-| 9 of 1 | 2 times | cores | BEFORE1 | 104% |
-| 9 of 8 | 2 times | cores | BEFORE2 | 101% |
-| 9 of 8 | 10 times | cores | BEFORE3 | 102% |
-| 36 of 8 | 4 times | cores | BEFORE4 | 100% |
-| 9 of 8 | 4 times | bandwidth | BEFORE5 | 102% |
+| 9 of 1 | 2 times | cores | 45% | 104% |
+| 9 of 8 | 2 times | cores | 40% | 101% |
+| 9 of 8 | 10 times | cores | 3% | 102% |
+| 36 of 8 | 4 times | cores | 3% | 100% |
+| 9 of 8 | 4 times | bandwidth | 46% | 102% |
 
 Our first core gave the loops turns by tasks. Each reply then waited for a whole chunk of reads, and storage seemed silent when it was not. Loops now share it by time, as threads do.
 The harsher core was useful all the same. On it, 288 loops kept only 7% until they searched for leaders in turns and a very late answer cut the window at once, and 72% after that.
