@@ -54,12 +54,14 @@ public abstract class Operation<T extends @Nullable Object> {
   /** Makes the first attempt. */
   public abstract void start();
 
-  /** Ends because its time has run out. */
+  /** Ends because its time has run out. A late setback is not the cause if an overload was. */
   public final void timeOut() {
-    fail(
-        obstacle == null
-            ? LATE
-            : new Failure(obstacle.reason(), LATE.detail() + ": " + obstacle.detail()));
+    if (obstacle == null) {
+      fail(LATE);
+    } else {
+      Reason reason = ticket != null && ticket.isToBlame() ? Reason.OVERLOADED : obstacle.reason();
+      fail(new Failure(reason, LATE.detail() + ": " + obstacle.detail()));
+    }
   }
 
   /** Whether closing the client must wait for it. */

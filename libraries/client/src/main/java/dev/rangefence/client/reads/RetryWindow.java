@@ -114,6 +114,7 @@ public final class RetryWindow {
       missed(read);
       ticket = issueTicket(read, why, loop.clock().nanos());
     }
+    ticket.heldUntilNanos = loop.clock().nanos();
     // Unless it was screened, each key's first attempt was made without the place.
     int refusalsWithPlace = earlierRefusals + (SURPLUS.equals(ticket.why) ? 1 : 0);
     if (ticket.placed && refusalsWithPlace > 0) {
@@ -225,11 +226,17 @@ public final class RetryWindow {
     private final long placedBefore = placedEver;
     private boolean placed;
     private long sinceNanos;
+    private final long issuedNanos;
+
+    /** When the read was last turned away, or given its place. */
+    private long heldUntilNanos;
 
     private Ticket(Operation<?> read, Failure why, long nowNanos) {
       this.read = read;
       this.why = why;
       this.sinceNanos = nowNanos;
+      this.issuedNanos = nowNanos;
+      this.heldUntilNanos = nowNanos;
     }
 
     private void oncePlaced(Runnable attempt) {
@@ -243,6 +250,7 @@ public final class RetryWindow {
     private void place(long nowNanos) {
       placed = true;
       sinceNanos = nowNanos;
+      heldUntilNanos = nowNanos;
       places.add(this);
       placedEver++;
       placedBytes += read.weightBytes;
@@ -253,6 +261,11 @@ public final class RetryWindow {
 
     public boolean isPlaced() {
       return placed;
+    }
+
+    /** Whether the overload has held the read back for longer than it had left after that. */
+    public boolean isToBlame() {
+      return read.hasWaitedTooLong(issuedNanos, heldUntilNanos);
     }
 
     private void free() {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.operations.Operation;
@@ -98,6 +99,27 @@ class RetryWindowTest {
       loop.schedule(i * 1_000_000_000 / perSecond, this::read);
     }
     world.runFor(time);
+  }
+
+  @Test
+  void aLateReadBlamesWhatTookMostOfItsTime() {
+    assertThat(reasonAfterBeingShedFor(ofSeconds(4))).isEqualTo(Reason.OVERLOADED);
+    assertThat(reasonAfterBeingShedFor(ofSeconds(1))).isEqualTo(Reason.UNAVAILABLE);
+  }
+
+  private Reason reasonAfterBeingShedFor(Duration time) {
+    long deadlineNanos = loop.clock().nanos() + ofSeconds(5).toNanos();
+    Operation<Boolean> read =
+        new Operation<>(deadlineNanos, Operation.BASE_WEIGHT_BYTES) {
+          @Override
+          public void start() {}
+        };
+    window.retry(read, SHED, 0, read::start);
+    world.runFor(time);
+    window.retry(read, SHED, 1, read::start);
+    read.obstacle = new Failure(Reason.UNAVAILABLE, "the key's range has moved");
+    read.timeOut();
+    return read.future.handle((answer, late) -> ((ReadException) late).reason()).join();
   }
 
   @Test
