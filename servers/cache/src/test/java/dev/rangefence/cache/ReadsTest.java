@@ -391,6 +391,18 @@ final class ReadsTest extends Story {
   }
 
   @Test
+  void missesThatQueueForAFailingStoreAreToldOfThatAndNotOfOverload() {
+    storage.setDown(true);
+    await(client.get("first"));
+    a.stores().reads.shut();
+    List<CompletableFuture<String>> flood = client.getAll(keys("q", 200));
+    world.runFor(Duration.ofMillis(300));
+
+    assertThat(flood.stream().filter(CompletableFuture::isDone).map(this::await))
+        .containsOnly("UNAVAILABLE");
+  }
+
+  @Test
   void aMissWhoseReaderHasLeftIsNotSentFromAQueueButIsKeptIfThereIsNone() {
     Runnable storageSpeedsUp = a.stores().reads.shut();
     client.getAll(keys("first", 128));

@@ -143,7 +143,7 @@ final class ReadQueues {
         Queued sent, long sentNanos, @Nullable Stored stored, @Nullable Throwable failure) {
       Decline why = stored == null ? shard.storageFailed(sent.key().position(), failure) : null;
       boolean refused = why != null && why.isOverload();
-      window.ended(turn, sentNanos, refused);
+      window.ended(turn, sentNanos, why);
       if (stored != null || refused) {
         windows.noteAnswer();
       }
@@ -157,9 +157,12 @@ final class ReadQueues {
     }
 
     private void shed(StorageRead read) {
-      window.noteShed(nowNanos());
-      windows.noteOverload(nowNanos());
-      read.declined(Decline.OVERLOADED);
+      Decline outage = window.outage();
+      if (outage == null) {
+        window.noteShed(nowNanos());
+        windows.noteOverload(nowNanos());
+      }
+      read.declined(outage == null ? Decline.OVERLOADED : outage);
     }
   }
 }

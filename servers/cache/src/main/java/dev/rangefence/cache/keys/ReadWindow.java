@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The permits for one server's reads of values at one storage group. The queues of all its loops
@@ -49,6 +50,7 @@ final class ReadWindow {
   private volatile int out;
   private int outForBackups;
   private volatile long overloadedUntilNanos;
+  private volatile @Nullable Decline outage;
 
   ReadWindow(Clock clock) {
     this.clock = clock;
@@ -79,8 +81,10 @@ final class ReadWindow {
     grant();
   }
 
-  /** Takes back the permit of a read that has ended. */
-  synchronized void ended(Turn turn, long sentNanos, boolean refused) {
+  /** Takes back the permit of a read that has ended, with a value unless there is a reason why. */
+  synchronized void ended(Turn turn, long sentNanos, @Nullable Decline why) {
+    boolean refused = why != null && why.isOverload();
+    outage = refused ? null : why;
     if (refused) {
       limit.refused(out, sentNanos, clock.nanos());
     } else {
@@ -117,8 +121,13 @@ final class ReadWindow {
     outForBackups += turn.backup ? permits : 0;
   }
 
+  /** Why the last read failed, if it did. A queue is then no sign of overload. */
+  @Nullable Decline outage() {
+    return outage;
+  }
+
   boolean isOverloaded(long nowNanos) {
-    return overloadedUntilNanos - nowNanos > 0 && out > 0;
+    return overloadedUntilNanos - nowNanos > 0 && out > 0 && outage == null;
   }
 
   void noteShed(long nowNanos) {
