@@ -21,16 +21,45 @@ Spin took every core beside the acceptance tests, and a scenario's result depend
 | A list of tests for each lane | It would be forgotten. Classes are found in the sources, and scenarios are asked of `ScenariosIT`. The file of times only orders them |
 | Lint in the one build | Error Prone and PMD make the chain of modules about four times as long (384 s against 100, *busy*), and every test would wait. They now build a copy, beside the tests |
 | Fixed lanes of 4 and of 8 cores, in two phases | Each phase has an idle tail. With the widest jobs first, freed cores always fit the next job, and narrow jobs fill the end |
-| Two cores for PostgreSQL's tests | They pass so. But as the narrowest they would start last, and one takes 90 s |
+| Two cores for PostgreSQL's tests | They pass so, but it would save only 10 s, by a replay of the whole run's times. As the narrowest they would also start last, and one takes 97 s |
 | The kernel's pressure figures for each lane | They need a control group for each. We record instead how busy the lane's cores were, for how many seconds they were full, and what the host stole |
 
 The runner is in Python because it must start before anything is compiled. `mvn verify -Pscenarios` now plays the scenarios in turn, so that only one scheduler remains.
 
-## Most of the simulation's CPU was wasted
+## The whole run
+
+One run of `.ci/run` in a fresh clone of 8ad95ad0, on 32 idle cores, with three more scenario runs and five more classes of acceptance tests than the 35 minutes had:
+
+| Phase | Seconds | What set it |
+|---|---|---|
+| The build | 95 | Maven 77, and the archives of classes 18. Spin ended at 86 |
+| The pool | 268 | The Java linters ended at 261 s from the start, and all but three classes of the simulation at 273. `DiskDisastersTest` ended at 363, the last 40 s alone |
+| Real time | 874 | The jobs' cores times their seconds, over 32, come to 857 |
+| In all | 1,237 | 375 minutes of CPU |
+
+That missed the aim of 20 minutes by 37 s. Three of 2,425 tests failed: one of the architecture, and two in real time, whose cores were never full.
+Scenarios kept their lanes 47 to 78% busy, and full for 10 s at most. The audit's was full for 37 s. In `owner-crash`, beside three neighbours, reads resumed in 64 to 81 ms of the 250 allowed, and writes in 2.6 to 2.7 s of 3.
+
+Three changes followed, none to the conditions of a test in real time. Their gains are estimates from that run's times, and add up to about 19.5 minutes.
+
+| Change | Estimate |
+|---|---|
+| The measured times order the jobs | 17 s |
+| The archives of classes are a job of the pool | 18 s |
+| The simulation's three longest classes get a larger share than the others | Up to 45 s |
+
+Each further scenario adds about a quarter of its own time. The next gain has to come from the scenarios' idle cores, or from cheaper cold starts.
+
+**The same tests run.** We compared each class's count with Maven's reports at 780bd9c6. Of 236 classes of unit tests, with 2,271 tests, 235 were equal, and the other had gained two tests meanwhile.
+In the whole run, each of the 285 test classes in the sources was a job, but for `ModelTest` and `ScenariosIT`, which are the models' job and 23 scenario jobs.
+The runner also passed a small selection on two cores, and the build beside the linters with an empty Maven repository. Neither a whole run nor a whole `mvn verify` was repeated on two cores.
+
+## Much of the simulation's CPU was probably wasted
 
 The unit tests took 105 minutes of CPU under Maven. A search for a planted bug loads its own copy of the classes, and with 32 threads each ran a seed on code that was not yet compiled, though one of the first seeds usually catches the bug.
 With four threads and the parallel collector, the three longest classes took 423, 468 and 1,092 s of CPU (*busy*, one run each). All other jobs of the pool took 3,265 s, with Spin and the linters, which the 105 minutes leave out.
-We did not time those three alone with 32 threads, so the saving by class is not known. The parallel collector took 10 GB for each JVM, so the run keeps the default, with eight threads. The seeds are the same.
+We did not time those three alone with 32 threads, so the saving by class is not known. The parallel collector took 10 GB for each JVM. With a young generation of 1 GB it saved nothing on `LateWritesTest` (69 s of CPU with either), so the run keeps the default collector, with eight threads. The seeds are the same.
+We had guessed from those figures that the pool would end at 200 s. It ended at 363, with five new classes of seeds, and with every core busy, which slows each.
 
 ## Confining the scenarios
 
@@ -40,7 +69,7 @@ We expected to have to mend that first. At 780bd9c6 it failed no read in two run
 Confinement is no superset of the old conditions. A scenario can no longer borrow cores while it is cold, and no neighbour can take its own. It is the condition for which the manual states the limits.
 
 On four cores that builds also used (*busy*), `AlertsIT`, `BenchIT` and `MaintenanceIT` failed: a group had no leader after 60 s, 19 writes of the set-up failed, and reads failed.
-They and `CrashIT` keep a cluster under load, and get eight cores, which was their share before. The other acceptance tests passed there.
+They and `CrashIT` keep a cluster under load, and get eight cores, which was their share before. The other acceptance tests passed there. On idle cores the four kept their eight 42 to 68% busy.
 
 ## Linters
 

@@ -12,6 +12,10 @@ ROOT = Path.cwd()
 OUT = ROOT / "target/test-all"
 EFFECTIVE_POMS = ROOT / "target/effective-poms.xml"
 
+# How long jobs took in an earlier run. It only decides which come first.
+TIMES = (ROOT / "tools/suite/seconds.tsv").read_text().splitlines()
+SECONDS = {name: float(time) for name, time in map(str.split, TIMES)}
+
 # The tests that race real timeouts, and how many cores each owns. The first match counts.
 REAL_TIME = {
     r"\.(Alerts|Bench|Crash|Maintenance)IT$": 8,  # A cluster under load, as in a scenario.
@@ -39,10 +43,11 @@ BUILD = Job(
           org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath \
           -Dmdep.outputFile=target/test-classpath \
           org.apache.maven.plugins:maven-help-plugin:3.5.1:effective-pom -Doutput='{EFFECTIVE_POMS}'
-        bin/rangefence --help >/dev/null # These two archive the classes, for every later start.
-        bin/rangefence cache --help >/dev/null
     """),
 )
+
+# Otherwise the first cluster would wait for them.
+CLASS_ARCHIVES = Job("archives", shell("bin/rangefence --help && bin/rangefence cache --help"))
 
 
 def linter(language: str, needs: str, script: str) -> Job:
@@ -82,7 +87,7 @@ class Tests:
 
 def find_tests() -> Tests:
     """Needs the build."""
-    tests = Tests(real_time=[AUDIT])
+    tests = Tests(units=[CLASS_ARCHIVES], real_time=[AUDIT])
     for module in modules.read(EFFECTIVE_POMS):
         for test_class in module.test_classes():
             java = module.java(test_class)
@@ -94,12 +99,18 @@ def find_tests() -> Tests:
             elif cores:
                 tests.real_time.append(junit(name, module, java, test_class, cores))
             elif name.startswith("simulation/"):
-                # With more threads, a search for a planted bug only runs more seeds in vain.
-                java = [*LAST, *java, f"-XX:ActiveProcessorCount={min(8, len(CORES))}"]
-                tests.simulations.append(junit(name, module, java, test_class))
+                tests.simulations.append(junit(name, module, for_seeds(name, java), test_class))
             elif test_class != MODEL_TEST:
                 tests.units.append(junit(name, module, java, test_class))
     return tests
+
+
+def for_seeds(name: str, java: list[str]) -> list[str]:
+    # The longest classes get a larger share, or they would end alone.
+    priority = ["nice", "-n", "14"] if SECONDS.get(name, 0) > 170 else LAST
+    # With more threads, a search for a planted bug only runs more seeds in vain.
+    threads = f"-XX:ActiveProcessorCount={min(8, len(CORES))}"
+    return [*priority, *java, threads]
 
 
 def scenarios(module: modules.Module) -> list[Job]:
@@ -121,7 +132,5 @@ def junit(
 
 
 def longest_first(jobs: list[Job]) -> list[Job]:
-    """seconds.tsv only orders them. A job that it lacks is taken to be long if it owns cores."""
-    lines = (Path(__file__).parent / "seconds.tsv").read_text().splitlines()
-    seconds = {name: float(time) for name, time in map(str.split, lines)}
-    return sorted(jobs, key=lambda job: -seconds.get(job.name, 120 if job.cores else 0))
+    """A new job is taken to be long if it owns cores."""
+    return sorted(jobs, key=lambda job: -SECONDS.get(job.name, 120 if job.cores else 0))
