@@ -37,3 +37,9 @@ The scenario `recreated` and the audit's deployment were adapted: they give the 
 An operator can still run `create` while the nodes with the data are down. That is now a decision and not an accident, and the manual says how to undo it.
 
 Controllers that are all rolled back to the few seconds between the word and their first grant, beside empty storage, finish that founding again. Every disk then equals an earlier true state, which the promises assume away.
+
+## A first start that fails
+
+At first `cluster up` gave the word only when it made the folder. After a wrong database password, the folder existed and the same command could never succeed, which `StoreFromEnvironmentIT` showed.
+Deleting the folder on failure would lose the logs that the error points to. A file that is written with the folder and deleted at the founding would outlive a `create` by hand, and could found a cluster on wiped disks.
+So the failed start writes the file, after it has ended every node, and any start of a node deletes it. While it exists, nobody has used the folder.

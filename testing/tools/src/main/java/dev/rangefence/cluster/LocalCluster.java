@@ -108,7 +108,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a new cluster that outlives this process, and returns once reads and writes work. */
   public static LocalCluster create(Path folder, ClusterSpec spec) throws IOException {
-    return create(folder, spec, LocalCluster::found);
+    return create(folder, spec, LocalCluster::foundOrLeaveForLater);
   }
 
   /** Like {@link #create(Path, ClusterSpec)}, but leaves the founding to a restore or an import. */
@@ -161,9 +161,35 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Starts whatever is down, and returns once reads and writes work. It founds no cluster. */
+  /**
+   * Starts whatever is down, and returns once reads and writes work. It founds a cluster only if
+   * the folder's first start failed, and no node has run since.
+   */
   public void up() {
-    Readiness.await(this, startWhatIsDown());
+    if (Files.exists(failedFirstStart())) {
+      foundOrLeaveForLater();
+    } else {
+      Readiness.await(this, startWhatIsDown());
+    }
+  }
+
+  private void foundOrLeaveForLater() {
+    try {
+      found();
+    } catch (RuntimeException e) {
+      FolderProcess.killAll(allProcesses());
+      try {
+        Files.writeString(failedFirstStart(), "");
+      } catch (IOException unwritten) {
+        e.addSuppressed(unwritten);
+      }
+      throw e;
+    }
+  }
+
+  /** Each start of a node deletes this file, so it never stands beside a cluster that was used. */
+  Path failedFirstStart() {
+    return folder.resolve("failed-first-start");
   }
 
   /** Like {@link #up}, but gives the word to found a cluster if the nodes have none (I8). */

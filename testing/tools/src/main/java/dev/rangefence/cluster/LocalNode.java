@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -142,6 +143,7 @@ public final class LocalNode {
       settings.keySet().removeAll(Release.NEWER_SETTINGS);
     }
     try {
+      Files.deleteIfExists(cluster.failedFirstStart());
       ConfigFile.write(config, settings);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
