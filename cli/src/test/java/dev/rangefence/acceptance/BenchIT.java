@@ -117,7 +117,7 @@ class BenchIT {
 
     JsonNode rows =
         bench(
-                "scoreboard catalog tables --json --no-pin --interface async,linked --value-bytes"
+                "scoreboard catalog tables --json --no-pin --interface gateway,linked --value-bytes"
                     + " 200 --objects 500 --rate 200 --duration 400ms --warm-up 1s --linked-servers"
                     + " 2 --ranges 64")
             .exits(0)
@@ -127,7 +127,7 @@ class BenchIT {
     assertThat(rows)
         .map(row -> row.path("workload").asText() + " " + row.path("interface").asText())
         .containsExactlyInAnyOrder(
-            "catalog async", "catalog linked", "tables async", "tables linked");
+            "catalog gateway", "catalog linked", "tables gateway", "tables linked");
     assertThat(rows)
         .map(row -> row.path("query_p99_ratio").asDouble())
         .allMatch(ratio -> ratio > 0)
