@@ -14,7 +14,7 @@ Only the controllers' word now lets an answer go. The two timers in `MarkRecorde
 | Question | Options | Chosen |
 |---|---|---|
 | What becomes of a new write in an outage? | Commit it and leave it unknown, or refuse it | Refuse it. An unrecorded commit makes its key unreadable, so all written keys would go dark |
-| Where? | In the store, or before the write claims its keys | Both. In the store alone, each refused write would first drop its key's entry and recall its leases |
+| Where? | In the store, or in the cache | In the cache: on arrival, and among the last checks before the write is sent. In the store, each refused write would first drop its key's entry and recall its leases |
 | When? | When the term ends (up to 1.8 s), or on the first sign | When the session closes, a record is 250 ms late, or the term ends. Each write of that span costs a key |
 | What of a wait that is 250 ms late? | Fail it, or keep it | Keep it for 2 s. Otherwise controllers that commit in 300 ms would never complete a write |
 | Serve the old value of a key whose write waits? | | No. The controllers may have recorded it and told another server, which may have shown it |
@@ -38,6 +38,9 @@ But `StalledMisses` took the endless failures on a waiting key for silence of st
 Such a failure now counts as an answer. `DatabaseOutageTest.theReadersOfSuchKeysCostNoOtherKeyItsMiss` fails without that. With one waiting key it passed either way, since the backup took over.
 
 The probe of `StorageWatch` is a commit too. It would have reported each server as cut off from storage, and had its ranges moved as the controllers returned.
+
+At first the store refused writes too. `verify stalled-write` then failed now and then: an owner that woke from its pause inside the store's call found its term over, and the write never met the guard.
+That was safe, but the guard is what promise 3 rests on, and the scenario must see it work. The store now sends every write that it is handed.
 
 ## The simulation
 

@@ -49,8 +49,6 @@ final class PostgresStore implements RestorableStore {
   private static final Duration SWEEP_DELAY = Duration.ofSeconds(3);
 
   private static final String SILENT = "PostgreSQL did not answer";
-  private static final WriteResult NO_RECORDER =
-      new WriteResult.Refused(Reason.UNAVAILABLE, Gate.UNRECORDED);
 
   private final PostgresStorage storage;
   private final Loop loop;
@@ -97,18 +95,13 @@ final class PostgresStore implements RestorableStore {
   @Override
   public CompletableFuture<WriteResult> write(Write write) {
     Lanes lanes = storage.lanes();
-    return lanes.gate.lacksRecorder()
-        ? soon(NO_RECORDER)
-        : resultOf(lanes, call(lanes.writes, write));
+    return resultOf(lanes, call(lanes.writes, write));
   }
 
   /** It waits for at most half its time, which leaves the other half for its commit. */
   @Override
   public CompletableFuture<WriteResult> writeSoon(Write write, long withinNanos) {
     Lanes lanes = storage.lanes();
-    if (lanes.gate.lacksRecorder()) {
-      return soon(NO_RECORDER);
-    }
     Lane.Job<Write, Unconfirmed<WriteResult>> job = lanes.writes.offerAhead(write);
     CompletableFuture<Unconfirmed<WriteResult>> answer = consume(job, await(lanes.writes, job));
     if (job != null) {
@@ -123,10 +116,6 @@ final class PostgresStore implements RestorableStore {
       answer.whenComplete((_, _) -> patience.cancel());
     }
     return resultOf(lanes, answer);
-  }
-
-  private <A> CompletableFuture<A> soon(A answer) {
-    return CompletableFuture.supplyAsync(() -> answer, loop);
   }
 
   private CompletableFuture<WriteResult> resultOf(
@@ -144,7 +133,7 @@ final class PostgresStore implements RestorableStore {
   public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
     Lanes lanes = storage.lanes();
     if (lanes.gate.lacksRecorder()) {
-      return soon(new InstallResult.Retry());
+      return CompletableFuture.supplyAsync(InstallResult.Retry::new, loop);
     }
     return call(lanes.installs, new Install(interval, token, holder))
         .thenCompose(done -> afterRecord(lanes, done))

@@ -272,13 +272,20 @@ class RestoresTest {
   }
 
   @Test
-  void whileTheyAreSilentNothingIsCommitted() {
+  void whileTheyAreSilentNoGuardIsInstalled() {
     node.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
 
-    assertThat(node.write("door", 2, "revoked"))
-        .isEqualTo(new WriteResult.Refused(WriteResult.Reason.UNAVAILABLE, Gate.UNRECORDED));
     assertThat(node.install(TOKEN.next())).isEqualTo(new InstallResult.Retry());
     assertThat(node.instance().mark()).isEqualTo(before.mark());
+  }
+
+  /** As when its owner wakes from a pause that began after the last check. */
+  @Test
+  void butAWriteThatIsHandedOverMeetsTheGuard() {
+    node.install(TOKEN.next());
+    node.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+
+    assertThat(node.write("door", 2, "late")).isEqualTo(new WriteResult.Fenced(TOKEN.next()));
   }
 
   /** Returns the marks that wait. */

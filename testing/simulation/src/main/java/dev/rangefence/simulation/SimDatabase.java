@@ -22,6 +22,9 @@ final class SimDatabase {
   /** The processes that cannot reach it. */
   final Set<String> cutOff = new HashSet<>();
 
+  /** What each request and each answer takes beyond its usual time. */
+  long extraNanos;
+
   private final List<DatabaseCopy> copies = new ArrayList<>();
   private final Map<Key, NavigableSet<Version>> told = new LinkedHashMap<>();
   private final Set<Map.Entry<Key, Version>> givenUp = new HashSet<>();

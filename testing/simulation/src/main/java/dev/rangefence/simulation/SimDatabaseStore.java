@@ -91,7 +91,9 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   @Override
   public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
     InstallResult retry = new InstallResult.Retry();
-    return commit(copy -> copy.install(interval, token, holder, anySlot()), retry, retry);
+    return gate.lacksRecorder()
+        ? roundTrip(() -> retry)
+        : commit(copy -> copy.install(interval, token, holder, anySlot()), retry, retry);
   }
 
   @Override
@@ -192,9 +194,6 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
 
   private <R> CompletableFuture<R> commit(
       Function<DatabaseCopy, Committed<R>> commit, R refused, R doubtful) {
-    if (gate.lacksRecorder()) {
-      return roundTrip(() -> refused);
-    }
     return this.<R>throughGate(
             copy -> {
               Committed<R> done = commit.apply(copy);
@@ -265,6 +264,8 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
 
   /** From 0.1 to 30 ms, and mostly short. */
   private long latencyNanos() {
-    return 100_000L + (loop.random().nextLong(30_000_000) >> loop.random().nextInt(8));
+    return database.extraNanos
+        + 100_000L
+        + (loop.random().nextLong(30_000_000) >> loop.random().nextInt(8));
   }
 }

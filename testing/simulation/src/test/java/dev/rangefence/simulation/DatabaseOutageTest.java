@@ -81,6 +81,21 @@ class DatabaseOutageTest {
   }
 
   @Test
+  void aWriteThatWaitedForItsChecksWhileTheyFellSilentIsRefusedToo() {
+    cluster.caches.forEach(cluster::kill);
+    cluster.startWhatIsDown();
+    world.runFor(ofSeconds(20));
+    long lookups = cluster.total(Count.STORAGE_READS);
+    var write = client.write(DOOR, REVOKED, Condition.ifPresent(), client.writeTimeout());
+    world.runUntil(() -> cluster.total(Count.STORAGE_READS) > lookups, ofSeconds(2));
+    cluster.database.extraNanos = ofMillis(100).toNanos();
+    cluster.controllers.forEach(cluster::kill);
+
+    assertThat(world.await(write)).isInstanceOf(WriteOutcome.Refused.class);
+    assertThat(read(DOOR)).isEqualTo(GRANTED);
+  }
+
+  @Test
   void theReadersOfSuchKeysCostNoOtherKeyItsMiss() {
     List<Key> cold = IntStream.range(0, 10).mapToObj(i -> Key.of("cold-" + i)).toList();
     cold.forEach(key -> write(key, GRANTED));

@@ -11,6 +11,7 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.store.Stamp;
+import dev.rangefence.store.history.RestorableStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -207,6 +208,9 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   /** Sends this write, together with the unchecked writes of the same keys behind it (C5). */
   private void send() {
     if (!mayGoOn()) {
+      return;
+    } else if (RestorableStore.awaitsControllers(shard.store())) {
+      refuse(Decline.UNRECORDED); // They have fallen silent while it waited (H8).
       return;
     }
     shard.partition().announce(changed); // C12: other threads find their entries until the marks.

@@ -13,6 +13,7 @@ import dev.rangefence.protocol.Reply;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +168,8 @@ final class Commit {
     boolean unbroken = shard.isUnbroken(tenure, write.position());
     if (!unbroken && (shard.isClosed() || !shard.ownership().mayServeAgain(write.position()))) {
       giveUp("storage did not answer before the range moved");
+    } else if (RestorableStore.awaitsControllers(shard.store())) {
+      resendLater(); // Its answer could not be shown (H8).
     } else if (!unbroken || tenure.lease().isValid()) {
       // A released range's write needs no lease, which may come back only once it has ended (M6).
       attempt();

@@ -20,7 +20,7 @@ public record Decline(Refusal refusal, String cause) {
   public static final Decline UNWELCOMED =
       new Decline(Refusal.UNAVAILABLE, "the server has started, and waits for the controllers");
 
-  /** The database has answered, but the controllers have not recorded what it showed (H8). */
+  /** The database is well, but the controllers do not record its commits (H8). */
   static final Decline UNRECORDED = after(Gate.unrecorded());
 
   /** What a reader is told when storage has failed its read. */
