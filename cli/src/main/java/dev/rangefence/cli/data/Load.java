@@ -19,6 +19,8 @@ import java.util.concurrent.CompletionException;
 
 /** A restore or a first import: it founds the cluster closed, fills it, and opens it. */
 public final class Load {
+  private static final Duration ASKING = Duration.ofSeconds(5);
+
   private final RangefenceClient client;
   private final Progress progress;
   private final Contents written = new Contents();
@@ -74,7 +76,7 @@ public final class Load {
       progress.finish();
       loader.finish(load.written).join();
     } catch (BulkWriter.Stopped | IOException | IllegalArgumentException | CompletionException e) {
-      throw unfinished(e);
+      throw unfinished(target, e);
     }
   }
 
@@ -87,16 +89,23 @@ public final class Load {
       Loader.open(target.admin(), client(target, timeout)).join();
       return true;
     } catch (CompletionException e) {
-      throw unfinished(e);
+      throw unfinished(target, e);
     }
   }
 
-  private static CommandFailure unfinished(Exception cause) {
-    return new CommandFailure(
-        Exit.UNKNOWN,
-        ClusterAccess.messageOf(cause)
-            + ". While 'rangefence status' shows the cluster as closed, run this again to go on",
-        cause);
+  private static CommandFailure unfinished(Target target, Exception cause) {
+    String state =
+        target
+            .admin()
+            .withTimeout(ASKING)
+            .isClosed()
+            .thenApply(closed ->
+                closed
+                    ? "The cluster stays closed: run this again to go on"
+                    : "The cluster is open, as a load has ended or was abandoned: do not load it again")
+            .exceptionally(_ -> "If 'rangefence status' shows the cluster as closed, run this again")
+            .join();
+    return new CommandFailure(Exit.UNKNOWN, ClusterAccess.messageOf(cause) + ". " + state, cause);
   }
 
   private static RangefenceClient client(Target target, Duration timeout) {
