@@ -10,7 +10,6 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -29,38 +28,17 @@ class DiskDisastersTest {
 
   @Test
   void everySeedKeepsThePromises() {
-    assertThat(
-            LongStream.rangeClosed(1, SEEDS)
-                .parallel()
-                .mapToObj(seed ->
-                    Optional.ofNullable(DiskDisasters.failureOf(seed))
-                        .map(why -> "seed " + seed + ": " + why))
-                .flatMap(Optional::stream))
-        .isEmpty();
+    Seeds.assertAllHold(SEEDS, DiskDisasters::failureOf);
   }
 
   @Test
   void aRestoreThatForgetsOneMoveKeepsThePromises() {
-    assertThat(
-            LongStream.rangeClosed(1, SEEDS / 2)
-                .parallel()
-                .mapToObj(seed ->
-                    Optional.ofNullable(DiskDisasters.failureOfAForgottenMove(seed))
-                        .map(why -> "seed " + seed + ": " + why))
-                .flatMap(Optional::stream))
-        .isEmpty();
+    Seeds.assertAllHold(SEEDS / 2, DiskDisasters::failureOfAForgottenMove);
   }
 
   @Test
   void aRestoreWhileAGroupIsSilentKeepsThePromises() {
-    assertThat(
-            LongStream.rangeClosed(1, SEEDS / 2)
-                .parallel()
-                .mapToObj(seed ->
-                    Optional.ofNullable(DiskDisasters.failureWithSilentGroups(seed))
-                        .map(why -> "seed " + seed + ": " + why))
-                .flatMap(Optional::stream))
-        .isEmpty();
+    Seeds.assertAllHold(SEEDS / 2, DiskDisasters::failureWithSilentGroups);
   }
 
   @Test

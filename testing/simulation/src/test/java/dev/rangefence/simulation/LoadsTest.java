@@ -8,7 +8,6 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,14 +25,7 @@ class LoadsTest {
 
   @Test
   void everySeedKeepsThePromises() {
-    assertThat(
-            LongStream.rangeClosed(1, SEEDS)
-                .parallel()
-                .mapToObj(seed ->
-                    Optional.ofNullable(Loads.failureOf(seed))
-                        .map(why -> "seed " + seed + ": " + why))
-                .flatMap(Optional::stream))
-        .isEmpty();
+    Seeds.assertAllHold(SEEDS, Loads::failureOf);
   }
 
   @Test
