@@ -42,6 +42,7 @@ class ArchitectureTest {
           entry("faults", List.of("net")),
           entry("postgres", List.of("store")),
           entry("control", List.of("protocol", "store")),
+          entry("load", List.of("client", "control")),
           entry("placement", List.of("raft", "store")),
           entry("storage", List.of("control", "node", "raft", "store")),
           entry("controller", List.of("control", "node", "placement", "protocol", "raft", "store")),
@@ -76,6 +77,7 @@ class ArchitectureTest {
           "store",
           "control",
           "controller",
+          "load",
           "placement",
           "storage",
           "cache");
