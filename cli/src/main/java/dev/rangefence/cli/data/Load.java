@@ -102,8 +102,10 @@ public final class Load {
             .thenApply(closed ->
                 closed
                     ? "The cluster stays closed: run this again to go on"
-                    : "The cluster is open, as a load has ended or was abandoned: do not load it again")
-            .exceptionally(_ -> "If 'rangefence status' shows the cluster as closed, run this again")
+                    : "The cluster is open, as a load has ended or was abandoned: do not load it"
+                          + " again")
+            .exceptionally(
+                _ -> "If 'rangefence status' shows the cluster as closed, run this again")
             .join();
     return new CommandFailure(Exit.UNKNOWN, ClusterAccess.messageOf(cause) + ". " + state, cause);
   }
