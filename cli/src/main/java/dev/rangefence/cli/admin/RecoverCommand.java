@@ -43,7 +43,7 @@ public final class RecoverCommand extends TargetedCommand {
         """
         The controllers are %s. Recovery will:
           - take the cluster's id, its tablets and its highest token from storage, and change no key;
-        - ask again before it gives up keys that storage has lost;
+          - ask again before it gives up keys that storage has lost;
           - fence every former owner, and wait 13 s until every earlier lease has ended;
           - grant all ranges anew, so that cache servers start cold. Drains and manual splits are forgotten.
         The controllers have lost their record of the latest writes. If storage has gone back in time too,
