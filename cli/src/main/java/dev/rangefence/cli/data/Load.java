@@ -103,7 +103,7 @@ public final class Load {
                 closed
                     ? "The cluster stays closed: run this again to go on"
                     : "The cluster is open, as a load has ended or was abandoned: do not load it"
-                          + " again")
+                        + " again")
             .exceptionally(
                 _ -> "If 'rangefence status' shows the cluster as closed, run this again")
             .join();
