@@ -1,0 +1,81 @@
+# An independent check of 0.4.0
+
+The checks were written from the design and the manual, apart from the code, and all judgements are model-labelled.
+They ran on one machine, as real processes. The scripts were rough and are not kept, so this entry says what each did.
+
+## What is promised, and what checked it
+
+| Promise | Check |
+|---|---|
+| 1. An acknowledged write survives | Recorded runs, with a last scan of storage. All nodes are killed at once, and PostgreSQL crashes |
+| 2. No read is stale, hit or miss | Recorded runs. Apart from those, 3,645 reads of 60 cold keys of 50 B to 900 KB, over a slow link, while tablets move |
+| 3. A former owner's write is never applied. A refused or conflicting write never is | Recorded runs: each write is held to the moves that fenced its token |
+| 4. A range is out for 30 s at most, and a call ends by its timeout | Recorded runs. See "Open" |
+| 5. A read sees one instant, and a batch applies whole | Recorded runs: all calls together must be strictly serializable |
+| A write on a version commits once at most, and never over an unseen write (C13) | Recorded runs send half of the committed `RF.*` commands again, up to 8 s later. Seven kinds of write were also resent after a move, a split, a restart and a `recover` |
+| By default the gateway takes no plain write, and nothing takes the version 0 | 15 commands, 15 spellings of a version, 20 wrong batches, and the command line |
+| Only an operator founds a cluster (I8) | Empty folders under running gateways; `create` racing `import`; `recover` and `--abandon` on empty nodes |
+| A closed cluster answers nothing, and opens once (I9) | Every way in; restarts and `recover` halfway; a paused loader; held links; an old copy of the controllers; four racing imports; a restore that 0.3.2 left unfinished |
+| On PostgreSQL, only recorded writes are acknowledged (H8), and a standby counts as ahead (H9) | A rollback of the disk while the controllers are down; a delayed standby that has restarted. 0.3.2 loses writes in both scripts |
+| Lost disks undo nothing (G16) | Step 3 of "Lost disks" as typed, and then two lost disks return |
+| Moving in loses no revocation | The manual's commands as typed, beside an open update, an old snapshot and a cascading delete |
+| Data of every release opens whole | Below |
+
+The scripts for single mechanisms ran as each was written, some of them before it was merged. The twelve scripts that showed the wrong answers of 0.3.2 through the gateway and the loader no longer do.
+Three of those were adapted to start on nodes with no cluster.
+
+## Recorded runs
+
+Each had TLS, about 450 moves a minute, splits and merges, and skewed keys. Its clients were the Java client with each kind of copies, a linked cache and the gateway.
+The faults were kills, pauses, wiped disks, lost guards, and links that were cut, held or slowed. The checker rejected 31 planted violations, and accepted 3 true stories. The check of versions caught its one planted case.
+
+| Commit | Store | Cores | Reads answered | Writes committed | Resent, none applied | Wrong answers | Time limits |
+|---|---|---|---|---|---|---|---|
+| 209046a5 | storage nodes | 3, shared | 102,379 | 9,412 | 437 | 0 | kept |
+| 6bfe4f1c | PostgreSQL | 3, shared | 96,428 | 8,733 | 377 | 0 | kept |
+| 69ea04e9 | storage nodes | 3, shared | 91,307 | 8,320 | 458 | 0 | **missed**: out for 55 s, and 186 late timeouts |
+| 8ad95ad0, no plain writes | storage nodes | 5 | 238,303 | 35,303 | 1,167 | 0 | **missed**: 101 late timeouts |
+| 8ad95ad0 | storage nodes | 5 | 47,256 | 4,621 | 217 | 0 | kept |
+| 758d7f9b | PostgreSQL | 5 | 210,670 | 31,112 | 718 | 0 | kept |
+
+The fifth run repeats the third's seed, load and faults on cores of its own, to learn whether want of CPU was the cause. After all nodes were killed, it was out for 22 s.
+The load was sized beforehand on 0.3.2, which missed the limits on three shared cores until the load was ramped up and the nodes ran without the optimizing compiler.
+So these runs do not cover the code that this compiler makes. Nor do they have the 90 s stall, or thousands of ranges.
+
+## Old data
+
+Each of 3da36f2, 7c8a25b4 and 780bd9c6 wrote about 1,540 keys on both stores, with 367 deletes, binary keys, and values of 0 B to 16 MiB. Some nodes were then killed.
+The new build had to give every value, every absence and an equal export. Where the files were kept, it had to give every version too.
+
+| Opened as | 3da36f2 | 7c8a25b4 | 780bd9c6 |
+|---|---|---|---|
+| Folders of storage nodes, and a database with its controllers | whole | whole | whole |
+| Storage nodes after `recover` | whole | whole | whole |
+| A backup, with two layers | it has none | whole | whole |
+| An export, into either store | whole, with `--partial` | whole | whole |
+| A dump, as a directory and as `INSERT`s | whole, in one transaction | whole, in one transaction | whole |
+
+These ran on 8ad95ad0 or 758d7f9b, but for the two older directory dumps and the first `recover`, which ran just before the loader was merged. `bin/rangefence demo` passed in a fresh clone of 8ad95ad0.
+
+## Found, and fixed
+
+- **`recover` opened a cluster that had been founded closed,** if the loader had failed before its first mark. Every key then read as absent. Such a cluster now starts in a band of tokens of its own. Checked again on both stores.
+- **Deleting the wall clock's term lost writes that 0.3.2 kept.** Every machine went back to one snapshot, so nothing asked for `relabel`. Two disks of the abandoned time then undid 24 of 24 revocations.
+  The term is back beside the new id, and the group now stops. Running each script on 0.3.2 as well is what showed this to be a regression.
+- By reading: a loader that died after its first "opened" mark left the opening in one storage group. And `controller-outage` on PostgreSQL would have passed with a server's cache off.
+
+## Open
+
+- After all nodes are killed at once, reads of the busiest application ended up to 3.7 s after their 5 s timeout. 0.3.2 does the same under that load (115 calls, up to 3.3 s). The other processes were on time.
+  Eleven JVMs were starting on five cores, and that application had thousands of threads waiting. The cause was not found.
+- The rollback of every machine still rests on the wall clock, unless the operator runs `relabel`. The manual says so.
+
+## Are the changed tests as strict?
+
+Every fault test, scenario, model and audit check that lost lines since 780bd9c6 was compared with its successor, as were the old and new CI. Deleted test classes were compared by their cases' names. The new CI drops no check.
+Three expectations are weaker, each because its promise has changed:
+
+- `controller-outage` on PostgreSQL lets writes fail, and reads of keys with a write in flight. It now forbids any acknowledgement. A third outage, with no write in flight, keeps the old limits on reads.
+  In the other two, each server must keep a quarter of its hits a second.
+- The gateway's tests of guessed resends went with the guesses. Users with plain writes have no such protection now.
+- The tests of closing a live cluster went, since none can be closed.
