@@ -37,10 +37,15 @@ The faults were kills, pauses, wiped disks, lost guards, and links that were cut
 | 8ad95ad0, no plain writes | storage nodes | 5 | 238,303 | 35,303 | 1,167 | 0 | **missed**: 101 late timeouts |
 | 8ad95ad0 | storage nodes | 5 | 47,256 | 4,621 | 217 | 0 | kept |
 | 758d7f9b | PostgreSQL | 5 | 210,670 | 31,112 | 718 | 0 | kept |
+| a3722436 | storage nodes | 4 | 109,452 | 8,747 | 469 | 0 | kept |
+| a3722436 | PostgreSQL | 4 | 71,945 | 5,642 | 209 | 0 | kept |
 
 The fifth run repeats the third's seed, load and faults on cores of its own, to learn whether want of CPU was the cause. After all nodes were killed, it was out for 22 s.
 The load was sized beforehand on 0.3.2, which missed the limits on three shared cores until the load was ramped up and the nodes ran without the optimizing compiler.
-So these runs do not cover the code that this compiler makes. Nor do they have the 90 s stall, or thousands of ranges.
+So these runs do not cover the code that this compiler makes. Nor do they have thousands of ranges.
+
+In the seventh run, 12 writes stalled for 90 s while their ranges moved three times, and none was applied.
+In the eighth, the controllers were paused for 12 s. No write was acknowledged meanwhile. Of the 758 reads that began then and failed, 408 named a key whose write was in flight, and the rest were listings, as promises.md says.
 
 ## Old data
 
