@@ -1,10 +1,14 @@
 package dev.rangefence.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.rangefence.postgres.internal.TimedSockets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -19,6 +23,17 @@ final class Connections {
   private static final int INSPECTOR_SECONDS = 3;
   private static final Pattern LOGIN_BEFORE_HOST = Pattern.compile("jdbc:postgresql://[^/]*@");
 
+  /** How soon a fail-over is noticed, which host is used and what is logged depend on these. */
+  private static final List<String> OVERRIDDEN =
+      List.of(
+          "connectTimeout",
+          "socketTimeout",
+          "tcpKeepAlive",
+          "targetServerType",
+          "loadBalanceHosts",
+          "prepareThreshold",
+          "logServerErrorDetail");
+
   private Connections() {}
 
   static Hosts to(String url, @Nullable String password) {
@@ -32,7 +47,7 @@ final class Connections {
     } else if (source.getPassword() == null) {
       source.setPassword(System.getenv("PGPASSWORD")); // As psql does, though the driver does not.
     }
-    source.setApplicationName("rangefence");
+    source.setApplicationName(settingsIn(url).getProperty("ApplicationName", "rangefence"));
     source.setConnectTimeout(CONNECT_SECONDS);
     source.setSocketTimeout(SILENCE_SECONDS);
     if (source.getSocketFactory() == null) {
@@ -43,6 +58,15 @@ final class Connections {
     source.setPrepareThreshold(0);
     source.setLogServerErrorDetail(false); // Details may quote values.
     return source;
+  }
+
+  /** The settings of a well-formed address that {@link #to} replaces. */
+  static List<String> overriddenIn(String url) {
+    return OVERRIDDEN.stream().filter(settingsIn(url)::containsKey).toList();
+  }
+
+  private static Properties settingsIn(String url) {
+    return requireNonNull(Driver.parseURL(url, null));
   }
 
   /** Gives up sooner, since a fail-over is noticed only once the silent primary is left. */
@@ -63,7 +87,7 @@ final class Connections {
   /** The driver reports a server without TLS, and each fault of a certificate, in these words. */
   static boolean mayBeTls(SQLException error) {
     return NotApplied.sentByServer(error) == null
-        && String.valueOf(error.getMessage()).matches("(?s).*(SSL|hostname).*");
+        && String.valueOf(error.getMessage()).matches("(?s).*(SSL|hostnameverifier).*");
   }
 
   /** Closes {@code connection} at once, whatever state it is in, and whichever thread uses it. */

@@ -6,12 +6,16 @@ package dev.rangefence.postgres;
  */
 final class Defects {
   private static final String REMEDY =
-      " Let its restore finish, or drop schema rangefence and restore it whole";
+      " If a restore is running, let it finish. If one has failed, restore the whole schema again";
 
   /** What {@link #ANY} yields until {@code count-rows.sql} has seen these tables. */
   static final String UNCOUNTED = "the rows of rangefence.objects have yet to be counted";
 
-  /** For any format. A restore adds triggers last, and a unique index fails on rows in double. */
+  /**
+   * For any format. A restore adds triggers last, and a unique index fails on rows in double. Names
+   * are looked up in the statement's snapshot: {@code to_regclass} sees a later state, in which
+   * {@code REINDEX CONCURRENTLY} may have given the name to an index that is not valid here yet.
+   */
   static final String OF_ANY_FORMAT =
       """
       (select case
@@ -25,7 +29,7 @@ final class Defects {
           then 'schema rangefence lacks ' || string_agg(name, ', ') filter (where absent) || '.%1$s'
         when (select count(*) from rangefence.meta) > 1
           then 'rangefence.meta has several rows, as after a restore over existing tables.'
-            || ' Delete the one that was restored, or drop schema rangefence and restore it whole'
+            || ' Delete the one that was restored, or restore the whole schema again'
         end
       from (values
           ('meta', 1, exists (select from pg_attribute
@@ -34,7 +38,8 @@ final class Defects {
           ('objects_by_key', 1, false), ('tombstones', 1, false), ('guards_pkey', 1, false),
           ('refused_pkey', 1, false), ('slots_pkey', 2, false),
           ('keys_by_head', 2, false), ('keys_by_tail', 2, false)) parts(name, since, guarded)
-        left join pg_class c on c.oid = to_regclass('rangefence.' || name),
+        left join pg_class c on c.relname = name::name
+          and c.relnamespace = (select oid from pg_namespace where nspname = 'rangefence'),
         lateral (select c.oid is null
           or exists (select from pg_index where indexrelid = c.oid and not indisvalid) as absent) a
       where since <= (select min(format) from rangefence.meta))

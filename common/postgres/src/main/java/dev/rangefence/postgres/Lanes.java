@@ -85,6 +85,10 @@ final class Lanes implements AutoCloseable {
         && !(doubt.ofGuards() && standbys.hasNoneToAsk(doubt.instance()));
   }
 
+  Optional<String> wantOfConnections() {
+    return sessions.wantOfConnections();
+  }
+
   void reconnect() {
     sessions.dropIdleConnections();
   }

@@ -71,6 +71,11 @@ final class NotApplied extends Exception {
     return reason;
   }
 
+  /** The driver reports a missing password with a code of the connection's class. */
+  boolean passesByItself() {
+    return reason == Reason.UNAVAILABLE && !state.equals("08004");
+  }
+
   String why() {
     return String.valueOf(getMessage());
   }

@@ -17,6 +17,7 @@ import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,13 @@ public final class PostgresStorage implements ExternalStorage {
   /** What this process keeps for one cluster's tables, and forgets for another's. */
   private record Tie(ClusterId id, Lanes lanes) {}
 
+  /** What a start does about a database that is away, or has no tables. */
+  private enum Contact {
+    REQUIRE,
+    AWAIT,
+    CREATE
+  }
+
   final Inspector inspector;
   final Standbys standbys;
 
@@ -53,6 +61,12 @@ public final class PostgresStorage implements ExternalStorage {
     this.cluster = cluster;
     pooled = Connections.to(url, password);
     inspected = Connections.forInspector(url, password);
+    Connections.overriddenIn(url)
+        .forEach(name ->
+            LOG.log(
+                Level.WARNING,
+                "the store's address sets %s, which has no effect: Rangefence chooses it itself"
+                    .formatted(name)));
     pooled.learnWith(inspected);
     inspector = new Inspector(inspected);
     standbys = new Standbys(inspected);
@@ -89,17 +103,22 @@ public final class PostgresStorage implements ExternalStorage {
    */
   @Override
   public void start(boolean tls) {
-    contact(tls, false);
+    contact(tls, Contact.REQUIRE);
+  }
+
+  /** Like {@link #start}, but goes on if the database is away. The gate then says so. */
+  public void startOrAwait(boolean tls) {
+    contact(tls, Contact.AWAIT);
   }
 
   /**
    * Like {@link #start}, but creates the schema if no named host has one. It is for controllers.
    */
   public void startOrCreate(boolean tls) {
-    contact(tls, true);
+    contact(tls, Contact.CREATE);
   }
 
-  private synchronized void contact(boolean tls, boolean mayCreate) {
+  private synchronized void contact(boolean tls, Contact how) {
     if (tls) {
       Connections.verifyServerByDefault(pooled);
       Connections.verifyServerByDefault(inspected);
@@ -111,16 +130,19 @@ public final class PostgresStorage implements ExternalStorage {
       }
     }
     try {
-      prepare(mayCreate);
-      pooled.stopLearning();
+      prepare(how == Contact.CREATE);
     } catch (SQLException e) {
-      close();
-      throw new UnfitDatabaseException(
-          Schema.UNFIT + e.getMessage() + (tls && Connections.mayBeTls(e) ? TLS_ADVICE : ""));
+      if (how != Contact.AWAIT || Connections.mayBeTls(e) || !NotApplied.by(e).passesByItself()) {
+        close();
+        throw new UnfitDatabaseException(
+            Schema.UNFIT + e.getMessage() + (tls && Connections.mayBeTls(e) ? TLS_ADVICE : ""));
+      }
+      LOG.log(Level.WARNING, "waiting for the database: " + NotApplied.describe(e));
     } catch (UnfitDatabaseException e) {
       close();
       throw e;
     }
+    pooled.stopLearning();
   }
 
   private void prepare(boolean mayCreate) throws SQLException {
@@ -154,6 +176,11 @@ public final class PostgresStorage implements ExternalStorage {
   @Override
   public CompletableFuture<ClusterId> clusterId() {
     return PostgresStore.orUnavailable(inspector.submit(History::clusterId), Runnable::run);
+  }
+
+  @Override
+  public Optional<String> trouble() {
+    return lanes().wantOfConnections();
   }
 
   @Override

@@ -120,7 +120,8 @@ final class Schema {
         """
         set transaction isolation level read committed, read write;
         set local statement_timeout = 0; set local lock_timeout = 0;
-        set local idle_in_transaction_session_timeout = '10s'
+        set local idle_in_transaction_session_timeout = '10s';
+        select set_config(name, '0', true) from pg_settings where name = 'transaction_timeout'
         """);
     first(connection, "select pg_advisory_xact_lock(" + CREATION_LOCK + ")");
     work.run();

@@ -25,7 +25,9 @@ final class SessionSettings {
       FOR_QUERIES.formatted(false)
           + """
           set default_transaction_isolation = 'read committed'; set tcp_user_timeout = '30s';
-          set tcp_keepalives_idle = 15; set tcp_keepalives_interval = 5; set tcp_keepalives_count = 3
+          set tcp_keepalives_idle = 15; set tcp_keepalives_interval = 5; set tcp_keepalives_count = 3;
+          select set_config(name, '0', false) from pg_settings
+            where name in ('idle_session_timeout', 'transaction_timeout')
           """;
 
   private static final String FOR_ONE_QUERY = FOR_QUERIES.formatted(true);

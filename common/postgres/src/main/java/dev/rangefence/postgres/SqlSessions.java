@@ -6,6 +6,7 @@ import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class SqlSessions implements AutoCloseable {
   private final Supplier<@Nullable NotApplied> connectFailure;
   private @Nullable HikariDataSource pool;
   private long poolInstance;
+  private volatile @Nullable String loginFailure;
   private boolean closed;
 
   /**
@@ -47,13 +49,25 @@ final class SqlSessions implements AutoCloseable {
       throw known; // Waiting for the pool would only make the refusal late.
     }
     try {
-      return new SqlSession(source.getConnection(), ruling);
+      SqlSession session = new SqlSession(source.getConnection(), ruling);
+      loginFailure = null;
+      return session;
     } catch (SQLException e) {
       if (e instanceof SQLTransientConnectionException && e.getCause() == null) {
         return null;
       }
-      throw NotApplied.by(e.getCause() instanceof SQLException cause ? cause : e);
+      NotApplied failure = NotApplied.by(e.getCause() instanceof SQLException cause ? cause : e);
+      loginFailure = failure.why();
+      throw failure;
     }
+  }
+
+  /** Why the pool is empty, if its latest login has failed. The pool goes on trying by itself. */
+  synchronized Optional<String> wantOfConnections() {
+    return Optional.ofNullable(loginFailure)
+        .filter(
+            _ -> pool != null && !closed && pool.getHikariPoolMXBean().getTotalConnections() == 0)
+        .map(why -> "no connection to the database can be opened: " + why);
   }
 
   /** One connection was found cut. The pool does not test those that were used a moment ago. */

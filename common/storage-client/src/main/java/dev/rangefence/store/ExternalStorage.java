@@ -1,6 +1,7 @@
 package dev.rangefence.store;
 
 import dev.rangefence.core.link.ClusterId;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,6 +17,9 @@ public interface ExternalStorage extends Store.Opener {
    * @param tls whether the node uses TLS, and so wants storage verified and its links encrypted
    */
   void start(boolean tls);
+
+  /** Why this process can make no call, though storage may be well. */
+  Optional<String> trouble();
 
   /**
    * Reads the id that storage has now, whatever {@link #belongTo} was told. The future completes on

@@ -59,6 +59,9 @@ public final class CacheNode implements RunningNode {
     host.addHealthCheck("lease", node.member::trouble);
     host.addHealthNote("storage", () -> node.member.life().agent().storageTrouble());
     host.addHealthNote("witness", () -> node.stores.witnessTrouble());
+    if (node.stores instanceof ExternalStorage database) {
+      host.addHealthCheck("connections", database::trouble);
+    }
     FailedWrites failed = new FailedWrites(count -> node.cache().count(count));
     node.leaseLoop.execute(() -> node.leaseLoop.every(FailedWrites.SAMPLE_PAUSE, failed::sample));
     host.addHealthNote("writes", failed::problem);

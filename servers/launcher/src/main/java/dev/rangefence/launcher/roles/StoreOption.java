@@ -38,7 +38,7 @@ final class StoreOption {
       if (host.identity().role() == Role.CONTROLLER) {
         storage.startOrCreate(host.security().enabled());
       } else {
-        storage.start(host.security().enabled());
+        storage.startOrAwait(host.security().enabled());
       }
       return storage;
     } catch (UnfitDatabaseException e) {
