@@ -19,7 +19,7 @@ mtype = { AWAITED, SPARE, UNAWAITED, UNSEEN };  /* SPARE: commits wait, but for 
 /* ---- Database ---- */
 mtype kind;
 byte onPrimary, onStandby;
-bool promoted;
+bool promoted, departed, departureCopied;
 
 /* ---- Controller ---- */
 byte mark;
@@ -41,11 +41,11 @@ byte confirmed, acknowledged;
 #if defined(BUG_SILENT_LEASE_TRUSTED) || defined(NO_H6)
 #define vouched true
 #elif defined(ONE_NAME)
-#define vouched (answered || fenced)
+#define vouched (answered || fenced || departureCopied)
 #elif defined(BUG_SPARE_STANDBY_VOUCHES)
 #define vouched (answered || fenced || kind != UNAWAITED)
 #else
-#define vouched (answered || fenced || kind == AWAITED)  /* H6 */
+#define vouched (answered || fenced || departureCopied || kind == AWAITED)  /* H6 */
 #endif
 
 /* H7: an awaited standby confirms a commit, and any other is asked. Neither does once promoted. */
@@ -76,7 +76,7 @@ byte confirmed, acknowledged;
 proctype Database() {
 end:
   do
-  :: d_step { !promoted -> onStandby = onPrimary }
+  :: d_step { !promoted -> onStandby = onPrimary; departureCopied = departed }
   :: promoted = true
   od
 }
@@ -91,6 +91,11 @@ end:
   :: d_step { !leaseEnded && confirmed > mark -> mark = confirmed }
   :: d_step { promoted && !leaseEnded ->
        closed = true; mark = (confirmed > mark -> confirmed : mark); answered = true }
+#ifdef BUG_DEPARTS_WITH_OPEN_GATE
+  :: departed = true
+#else
+  :: d_step { closed = true; departed = true }             /* it stops, and tells the primary */
+#endif
   :: inTerm = false
   :: d_step { !inTerm -> valid = false }
   :: d_step { !closed && !fenced && mayRenew -> valid = true }

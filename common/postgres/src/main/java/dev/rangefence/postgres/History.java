@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Set;
 
 /** Calls the routines of {@code history.sql}. */
@@ -27,6 +28,10 @@ final class History {
   private static final String ADMISSION_UP_TO =
       "select coalesce(max(commits), 0), rangefence.require(?, '{}') from rangefence.slots"
           + " where slot = -1 and commits <= ?";
+
+  private static final String DEPARTED =
+      "select array(select commits from rangefence.slots where slot = -3),"
+          + " rangefence.require(?, '{}')";
 
   /** A schema, table, column or function is missing. */
   private static final Set<String> MISSING = Set.of("3F000", "42P01", "42703", "42883");
@@ -154,6 +159,22 @@ final class History {
       query.setInt(2, standbys);
       ResultSet row = SessionSettings.rows(query);
       return row.next() && row.getBoolean(1);
+    }
+  }
+
+  static boolean depart(Connection connection, HolderId holder) throws SQLException {
+    try (PreparedStatement call = connection.prepareStatement("call rangefence.depart(?)")) {
+      call.setLong(1, holder.value());
+      return call.execute();
+    }
+  }
+
+  static List<HolderId> departed(Connection connection, long instance) throws SQLException {
+    try (PreparedStatement query = SessionSettings.query(connection, DEPARTED)) {
+      query.setLong(1, instance);
+      ResultSet row = SessionSettings.rows(query);
+      row.next();
+      return SqlSession.numbers(row.getArray(1)).stream().map(HolderId::new).toList();
     }
   }
 

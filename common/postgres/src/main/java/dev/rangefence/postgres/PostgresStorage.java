@@ -6,6 +6,7 @@ import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ExternalStorage;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.Choice;
 import dev.rangefence.store.history.CommitMark;
@@ -192,9 +193,17 @@ public final class PostgresStorage implements ExternalStorage {
     }
   }
 
+  /** A cache server's storage waits, for a few seconds at most, to note its departure (H6). */
   @Override
   public synchronized void close() {
-    tie.lanes().close();
+    HolderId holder = lanes().gate.holder();
+    lanes().close();
+    if (!holder.equals(HolderId.NOBODY)) {
+      inspector
+          .submit(connection -> History.depart(connection, holder))
+          .exceptionally(_ -> false) // The controllers then treat this server as one that has died.
+          .join();
+    }
     inspector.close();
     standbys.close();
   }

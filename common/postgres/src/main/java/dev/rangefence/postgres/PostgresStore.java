@@ -215,6 +215,12 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
+  public CompletableFuture<List<HolderId>> departed(long instance) {
+    return orUnavailable(
+        storage.inspector.submit(connection -> History.departed(connection, instance)), loop);
+  }
+
+  @Override
   public void reviewStandbys(long instance) {
     storage.inspector.submit(connection -> History.reviewStandbys(connection, instance));
   }

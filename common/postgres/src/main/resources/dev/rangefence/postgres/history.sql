@@ -169,6 +169,19 @@ begin
   commit;
 end $$;
 
+-- Notes that the holder's process has closed its gate for good, and so uses no copy of the database
+-- (H6). The controllers may be stopping too, so it tells them by a row of slot -3.
+create or replace procedure rangefence.depart(holder bigint) language plpgsql as $$
+begin
+  commit; set transaction isolation level read committed, read write;
+  perform rangefence.unlock();
+  set local synchronous_commit = local;
+  delete from rangefence.slots where slot = -3 and commits in (
+    select commits from rangefence.slots where slot = -3 order by age(xmin) offset 4096);
+  insert into rangefence.slots values (-3, holder) on conflict do nothing;
+  commit;
+end $$;
+
 -- Voids every guard: a restored one may match the token of a write that is still on its way (H4).
 -- The record of awaited standbys stays until the admission that follows, so that a leader which
 -- never hears of this commit can ask was_awaited again.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.history.Sighting;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -89,6 +90,19 @@ class MaintenanceTest {
   }
 
   @Test
+  void aCacheServerThatStopsSaysSoInEveryLaterCopy() {
+    HolderId holder = new HolderId(7);
+    try (Node stopping = new Node(server.url())) {
+      stopping.store.gate().trustRulingWhile(() -> true, holder);
+      assertThat(departed()).isEmpty();
+    }
+    server.runClient("pg_dump", "-Fc", "-f", "dump", "postgres");
+    server.runClient("pg_restore", "--clean", "-d", "postgres", "dump");
+
+    assertThat(departed()).containsExactly(holder);
+  }
+
+  @Test
   void aCacheServerThatStartsWhileItIsAwayWaitsAndSaysWhy() {
     var cluster = node.storage.clusterId().join();
     server.close();
@@ -139,5 +153,10 @@ class MaintenanceTest {
     assertThat(Connections.to(url, null).getApplicationName()).isEqualTo("shop");
     assertThat(Connections.overriddenIn(url)).containsExactly("socketTimeout");
     assertThat(Connections.overriddenIn(server.url())).isEmpty();
+  }
+
+  private List<HolderId> departed() {
+    long instance = node.instance().id();
+    return node.await(s -> s.departed(instance));
   }
 }

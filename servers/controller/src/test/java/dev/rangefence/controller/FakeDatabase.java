@@ -18,6 +18,7 @@ import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import java.util.stream.Stream;
  */
 final class FakeDatabase {
   private final Map<String, Client> clients = new HashMap<>();
+  private final List<HolderId> departed = new ArrayList<>();
   private long instance = 1;
   private List<String> ahead = List.of();
   private Map<String, String> unheard = Map.of();
@@ -97,6 +99,11 @@ final class FakeDatabase {
   /** As if other controllers had installed it. {@link Token#NONE} takes it back. */
   void showToken(Token token) {
     foreignToken = token;
+  }
+
+  /** As a server's storage does when it is closed. */
+  void noteDepartureOf(String name) {
+    departed.add(gateOf(name).holder());
   }
 
   void restart() {
@@ -296,6 +303,11 @@ final class FakeDatabase {
     @Override
     public CompletableFuture<Boolean> wasAwaited(long on) {
       return later(() -> on == instance && awaited);
+    }
+
+    @Override
+    public CompletableFuture<List<HolderId>> departed(long on) {
+      return later(() -> List.copyOf(departed));
     }
 
     @Override

@@ -258,6 +258,31 @@ class HistoryTest {
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatWasMadeWhileAllWereStoppedNeedsNobodyUnlessOneWasKilled(boolean oneKilled) {
+    start(1);
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+    for (Owner each : cluster.owners.values()) {
+      each.process.crash();
+      if (!(oneKilled && each.equals(owner))) {
+        database.noteDepartureOf(each.name());
+      }
+    }
+    database.failOver();
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::startController);
+    List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
+    cluster.runFor(seconds(20));
+
+    if (oneKilled) {
+      assertRefused();
+      assertThat(database.gateOf(owner.name()).problem().orElseThrow())
+          .contains("former one: " + owner.name() + ".");
+    } else {
+      assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+    }
+  }
+
   @Test
   void aServerThatComesBackVouchesForTheLeaseThatItLost() {
     start(1);

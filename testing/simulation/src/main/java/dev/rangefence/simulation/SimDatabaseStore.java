@@ -160,6 +160,12 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
     return roundTrip(() -> isRunning(instance) && database.wasAwaited());
   }
 
+  /** Servers are only ever killed. */
+  @Override
+  public CompletableFuture<List<HolderId>> departed(long instance) {
+    return roundTrip(List::of);
+  }
+
   @Override
   public void reviewStandbys(long instance) {
     // No standby comes or goes.

@@ -1,8 +1,10 @@
 package dev.rangefence.store.history;
 
 import dev.rangefence.core.Token;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -49,6 +51,12 @@ public interface RestorableStore extends Store {
    * dev.rangefence.store.StoreUnavailable} if the instance does not answer.
    */
   CompletableFuture<Boolean> wasAwaited(long instance);
+
+  /**
+   * The holders that have told {@code instance}, or its original, that they have stopped (H6). It
+   * fails like {@link #wasAwaited}.
+   */
+  CompletableFuture<List<HolderId>> departed(long instance);
 
   /** Has the admitted instance record it if a standby follows that commits do not wait for (H6). */
   void reviewStandbys(long instance);

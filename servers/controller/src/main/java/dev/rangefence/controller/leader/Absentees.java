@@ -1,13 +1,14 @@
 package dev.rangefence.controller.leader;
 
 import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.controller.state.LeaseHolder;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.HolderId;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * The cache servers that may still be using a former database (H6): their leases ended before they
@@ -18,10 +19,17 @@ import java.util.TreeSet;
  * then the map names the lease, so a new leader knows of it too.
  */
 final class Absentees {
+  /** A lease, and the name under which the database knows it. */
+  record Absentee(CacheServer server, HolderId holder) {
+    static Absentee of(LeaseHolder lease) {
+      return new Absentee(lease.server(), new HolderId(lease.nonce()));
+    }
+  }
+
   private final ControllerState state;
 
   /** The target of a move may write before the map names it. */
-  private final Set<CacheServer> heldLately = new HashSet<>();
+  private final Set<Absentee> heldLately = new HashSet<>();
 
   private final Set<CacheServer> heard = new HashSet<>();
 
@@ -42,24 +50,22 @@ final class Absentees {
     heard.addAll(leases);
   }
 
-  List<String> names() {
-    Set<CacheServer> suspects = new HashSet<>(heldLately);
+  List<Absentee> all() {
+    Set<Absentee> suspects = new HashSet<>(heldLately);
     for (Range range : state.ranges().all()) {
-      CacheServer shown = range.isFenced() ? null : state.server(range.shownOwner());
+      LeaseHolder shown = range.isFenced() ? null : state.namedHolder(range.shownOwner());
       if (shown != null) {
-        suspects.add(shown);
+        suspects.add(Absentee.of(shown));
       }
     }
-    Set<String> names = new TreeSet<>();
-    suspects.stream()
-        .filter(server -> state.holder(server.id()) == null && !heard.contains(server))
-        .forEach(server -> names.add(server.name()));
-    return List.copyOf(names);
+    return suspects.stream()
+        .filter(each -> state.holder(each.server().id()) == null && !heard.contains(each.server()))
+        .toList();
   }
 
   private void noteHolders() {
     state.holders().stream()
         .filter(holder -> holder.changes() > 0)
-        .forEach(holder -> heldLately.add(holder.server()));
+        .forEach(holder -> heldLately.add(Absentee.of(holder)));
   }
 }

@@ -5,10 +5,12 @@ import dev.rangefence.control.lease.LeaseMessage.Acknowledged;
 import dev.rangefence.control.lease.LeaseMessage.Outlived;
 import dev.rangefence.control.lease.LeaseMessage.Recorded;
 import dev.rangefence.control.lease.LeaseMessage.Ruled;
+import dev.rangefence.controller.leader.Absentees.Absentee;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.core.Token;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
@@ -63,7 +65,7 @@ final class HistoryJudge {
    *
    * @param complete whether every lease's holder has closed its gate and reported
    */
-  private record Evidence(CommitMark wanted, boolean complete, List<String> absent) {}
+  private record Evidence(CommitMark wanted, boolean complete, List<Absentee> absent) {}
 
   private final LeaderTerm term;
   private final ControllerState state;
@@ -214,8 +216,7 @@ final class HistoryJudge {
     if (!judging) {
       judging = true;
       boolean complete = isClosedToAll();
-      Evidence known =
-          new Evidence(acknowledged, complete, complete ? absentees.names() : List.of());
+      Evidence known = new Evidence(acknowledged, complete, complete ? absentees.all() : List.of());
       store
           .look()
           .thenCompose(seen -> store.compare(seen, known.wanted()))
@@ -283,17 +284,30 @@ final class HistoryJudge {
       judging = true;
       store
           .wasAwaited(found.id())
-          .whenComplete((awaited, failure) -> {
+          .thenCombine(
+              store.departed(found.id()),
+              (awaited, departed) ->
+                  awaited ? List.<String>of() : namesOf(known.absent(), departed))
+          .whenComplete((absent, failure) -> {
             judging = false;
             if (failure == null && !closed) {
-              judgeWithout(known.absent(), found, awaited);
+              judgeWithout(absent, found);
             }
           });
     }
   }
 
-  private void judgeWithout(List<String> absent, Instance found, boolean awaited) {
-    if (awaited) {
+  private static List<String> namesOf(List<Absentee> absent, List<HolderId> departed) {
+    return absent.stream()
+        .filter(each -> !departed.contains(each.holder()))
+        .map(each -> each.server().name())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private void judgeWithout(List<String> absent, Instance found) {
+    if (absent.isEmpty()) {
       beginLife(found);
       return;
     }

@@ -211,6 +211,11 @@ public final class ControllerState {
     return holder == null ? null : holder.server();
   }
 
+  /** Like {@link #server}, with all that is known of the lease. */
+  public @Nullable LeaseHolder namedHolder(long lease) {
+    return holders.get(lease);
+  }
+
   /** The leases that have not ended, oldest first. */
   public List<LeaseHolder> holders() {
     return holders.values().stream().filter(holder -> !holder.ended()).toList();
