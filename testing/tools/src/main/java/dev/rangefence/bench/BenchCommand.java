@@ -1,27 +1,28 @@
 package dev.rangefence.bench;
 
 import static dev.rangefence.bench.report.TextReport.number;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.rangefence.bench.Stage.Entrant;
 import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.Fault;
-import dev.rangefence.bench.deploy.GeneratorProcess;
 import dev.rangefence.bench.deploy.RemotePeer;
 import dev.rangefence.bench.deploy.RunningCluster;
 import dev.rangefence.bench.driver.Endpoint;
-import dev.rangefence.bench.driver.GeneratorMain.Setup;
 import dev.rangefence.bench.linked.LinkedCommand;
 import dev.rangefence.bench.report.RunResult;
 import dev.rangefence.bench.storage.StorageBenchCommand;
 import dev.rangefence.bench.workload.TrafficSpec;
 import dev.rangefence.bench.workload.Workload;
 import dev.rangefence.cluster.ConnectOptions;
-import dev.rangefence.core.link.Role;
+import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,9 +44,14 @@ import picocli.CommandLine.Spec;
     description =
         "Measures a workload, with every answer checked, beside other systems if you like.",
     sortOptions = false,
-    subcommands = {MergeCommand.class, StorageBenchCommand.class, LinkedCommand.class})
+    subcommands = {
+      ScoreboardCommand.class,
+      AppServerCommand.class,
+      MergeCommand.class,
+      StorageBenchCommand.class,
+      LinkedCommand.class
+    })
 public final class BenchCommand implements Callable<Integer> {
-  private static final double COMMON_SHARE = 0.7;
   private static final int RUNS_WITH_PEERS = 3;
 
   @Parameters(
@@ -60,8 +66,10 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "SYSTEM",
       converter = Contender.Converter.class,
       description =
-          "valkey, memcached, postgres, valkey-lettuce. valkey brings valkey-tracking, its"
-              + " client-side cache, along.")
+          "valkey, memcached, postgres, valkey-lettuce or valkey-lettuce-tracking, each in its best"
+              + " form; or valkey-alike or memcached-alike, with Rangefence's callers, collector"
+              + " and number of processes. valkey brings valkey-tracking, its client-side cache,"
+              + " along, and --interface plain or blocking brings the forms that are alike.")
   List<Contender> against = new ArrayList<>();
 
   @Option(
@@ -75,7 +83,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--runs",
       paramLabel = "N",
-      description = "Runs of each system. Default: 3 with peers, else 1.")
+      description = "Runs of each system. Default: 3 with peers and no --turns, else 1.")
   @Nullable Integer runs;
 
   @Option(
@@ -83,8 +91,20 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "SYSTEM",
       converter = Contender.Converter.class,
       description =
-          "What runs at --connect: rangefence (the default), valkey, valkey-tracking or memcached.")
+          "What runs at --connect: rangefence (the default), or a form of valkey or memcached.")
   Contender connectTo = Contender.RANGEFENCE;
+
+  @Option(
+      names = "--interface",
+      paramLabel = "KIND",
+      description =
+          "How the application reaches Rangefence: client (getAllAsync on a loop that clients"
+              + " share), plain (getAllAsync from a thread of the application, on a client with"
+              + " threads of its own), blocking (getAll on a pool of threads), serial (on one"
+              + " thread for each client), batched (one getAll for all queries that are due, as the"
+              + " peers are read), virtual (getAll on a virtual thread for each query), gateway or"
+              + " linked. Default: client, or plain for flash and revoke.")
+  @Nullable Interface givenInterface;
 
   @Mixin Output output;
   @Mixin RunOptions runOptions;
@@ -98,18 +118,26 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     TrafficSpec traffic = validate();
-    Dataset data = Dataset.of(traffic);
-    cores().keepThisProcessAside();
-    int rounds = requireNonNullElse(runs, against.isEmpty() ? 1 : RUNS_WITH_PEERS);
+    Dataset data = Dataset.of(traffic, trafficOptions);
+    cores(data).keepThisProcessAside();
+    int rounds =
+        requireNonNullElse(
+            runs, against.isEmpty() || runOptions.turns != null ? 1 : RUNS_WITH_PEERS);
     commonLoad = runOptions.commonLoad;
     Map<String, List<RunResult>> results = new LinkedHashMap<>();
     if (contenders().contains(Contender.RANGEFENCE)) {
       results.put(Contender.RANGEFENCE.toString(), new ArrayList<>());
     }
     for (int round = 1; round <= rounds; round++) {
+      long seed = requireNonNullElse(runOptions.seed, ThreadLocalRandom.current().nextLong());
+      progress().printf("run %d of %d, seed %d%n", round, rounds, seed);
+      if (runOptions.turns != null) {
+        for (RunResult run : runInTurns(traffic.withSeed(seed), data, runOptions.turns)) {
+          results.computeIfAbsent(run.contender().toString(), _ -> new ArrayList<>()).add(run);
+        }
+        continue;
+      }
       for (Contender contender : contenders()) {
-        progress().printf("%s, run %d of %d%n", contender, round, rounds);
-        long seed = requireNonNullElse(runOptions.seed, ThreadLocalRandom.current().nextLong());
         List<RunResult> steps = run(contender, traffic.withSeed(seed), data);
         for (int i = 0; i < steps.size(); i++) {
           String column = contender + (i == 0 ? "" : " step " + (i + 1));
@@ -129,24 +157,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   private List<RunResult> run(Contender contender, TrafficSpec traffic, Dataset data)
       throws IOException {
-    long copyBytes = (long) (trafficOptions.copyShare * data.bytes());
-    try (Deployment system = deploy(contender, data, copyBytes);
-        var generator =
-            new GeneratorProcess(
-                new Setup(
-                    system
-                        .endpoint()
-                        .evicting(
-                            contender != Contender.RANGEFENCE && systemOptions.cacheShare != null),
-                    traffic,
-                    trafficOptions.copies,
-                    copyBytes,
-                    systemOptions.caller(),
-                    systemOptions.linkedServers,
-                    systemOptions.memoryBytes(data, systemOptions.linkedServers)),
-                cores(),
-                systemOptions.jvmOptions(Role.CLIENT))) {
-      var run = new Run(contender, system, generator, runOptions, progress());
+    try (Stage stage = stage(data)) {
+      Run run = enter(stage, contender, traffic, data);
       if (!runOptions.noLoad) {
         run.loadData();
       }
@@ -161,11 +173,39 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Deployment deploy(Contender contender, Dataset data, long copyBytes) throws IOException {
+  private List<RunResult> runInTurns(TrafficSpec traffic, Dataset data, int turns)
+      throws IOException {
+    double rate = requireNonNull(runOptions.rate);
+    try (Stage stage = stage(data)) {
+      List<Run> all = new ArrayList<>();
+      for (Contender contender : contenders()) {
+        Run run = enter(stage, contender, traffic, data);
+        run.loadData();
+        run.warmUpAndRest(rate);
+        all.add(run);
+      }
+      return Run.inTurns(all, rate, turns, runOptions.burst);
+    }
+  }
+
+  private Stage stage(Dataset data) {
+    return new Stage(cores(data), systemOptions, runOptions, progress());
+  }
+
+  private Run enter(Stage stage, Contender contender, TrafficSpec traffic, Dataset data)
+      throws IOException {
+    Deployment system = stage.keep(deploy(contender, data));
+    return stage.enter(
+        new Entrant(contender, system, reachedBy(), trafficOptions.copies), traffic, data);
+  }
+
+  private Deployment deploy(Contender contender, Dataset data) throws IOException {
     if (!remote.isGiven()) {
-      return systemOptions.start(contender, data, trafficOptions.copies, copyBytes);
+      return systemOptions.start(contender, data, cores(data), trafficOptions.copies, reachedBy());
     } else if (contender != Contender.RANGEFENCE) {
-      return new RemotePeer(new Endpoint(contender.library, remote.addresses(), null));
+      TlsFolder login = remote.credentials();
+      return new RemotePeer(
+          new Endpoint(contender.library, remote.addresses(), login == null ? null : login.path()));
     }
     return new RunningCluster(
         remote.open(),
@@ -174,13 +214,18 @@ public final class BenchCommand implements Callable<Integer> {
         systemOptions.movesPerMinute);
   }
 
-  private Cores cores() {
-    return remote.isGiven() ? Cores.unpinned(0) : systemOptions.cores();
+  private Interface reachedBy() {
+    boolean fleet = Workload.named(workload).filter(Workload::hasFleetsRanges).isPresent();
+    return requireNonNullElse(givenInterface, fleet ? Interface.PLAIN : Interface.CLIENT);
+  }
+
+  private Cores cores(Dataset data) {
+    return remote.isGiven() ? Cores.unpinned(0) : systemOptions.cores(data, reachedBy());
   }
 
   private double commonLoad(double highestSustained) {
     if (commonLoad == null) {
-      commonLoad = Math.rint(COMMON_SHARE * highestSustained);
+      commonLoad = Math.rint(Run.COMMON_SHARE * highestSustained);
     }
     return commonLoad;
   }
@@ -192,6 +237,17 @@ public final class BenchCommand implements Callable<Integer> {
     Set<Contender> all = EnumSet.of(Contender.RANGEFENCE, against.toArray(Contender[]::new));
     if (all.contains(Contender.VALKEY)) {
       all.add(Contender.VALKEY_TRACKING);
+    }
+    if (reachedBy() == Interface.BLOCKING
+        || (reachedBy() == Interface.PLAIN && systemOptions.cacheShare == null)) {
+      Map.of(
+              Contender.VALKEY, Contender.VALKEY_ALIKE,
+              Contender.MEMCACHED, Contender.MEMCACHED_ALIKE)
+          .forEach((best, alike) -> {
+            if (all.contains(best)) {
+              all.add(alike);
+            }
+          });
     }
     without.forEach(all::remove);
     return all;
@@ -207,21 +263,35 @@ public final class BenchCommand implements Callable<Integer> {
         "--against starts peers on this machine: name one that runs elsewhere with --connect-to");
     require(remote.isGiven() || connectTo == Contender.RANGEFENCE, "--connect-to needs --connect");
     require(
-        systemOptions.cacheShare == null || !contenders().contains(Contender.VALKEY_LETTUCE),
+        systemOptions.cacheShare == null
+            || Collections.disjoint(
+                contenders(), Set.of(Contender.VALKEY_LETTUCE, Contender.VALKEY_LETTUCE_TRACKING)),
         "--cache-share is measured through Jedis, not Lettuce");
-    for (Contender peer : contenders()) {
-      require(
-          remote.isGiven() || peer.installed.getAsBoolean(),
-          peer + " is not installed, or not on the PATH; docs/benchmarks.md says how to get it");
+    require(
+        systemOptions.cacheShare == null
+            || reachedBy() != Interface.PLAIN
+            || contenders().stream().noneMatch(Contender::isAlike),
+        "with --cache-share and --interface plain, only the peers' best forms are measured");
+    require(
+        !systemOptions.tls || !contenders().contains(Contender.POSTGRES),
+        "--tls is for every system or none, and postgres is run without");
+    if (!remote.isGiven()) {
+      contenders().forEach(BenchCommand::requireInstalled);
     }
     runOptions.validate(remote.isGiven());
-    systemOptions.validate();
+    systemOptions.validate(reachedBy());
     require(
-        !systemOptions.linked()
+        reachedBy() != Interface.LINKED
             || (!remote.isGiven()
                 && (runOptions.fault == null || runOptions.fault == Fault.KILL_CACHE)),
         "--interface linked excludes --connect, and every --fault but kill-cache");
     return trafficOptions.resolve(workload, runOptions.share());
+  }
+
+  static void requireInstalled(Contender peer) {
+    require(
+        peer.installed.getAsBoolean(),
+        peer + " is not installed, or not on the PATH; docs/benchmarks.md says how to get it");
   }
 
   static void require(boolean condition, String problem) {
@@ -231,14 +301,15 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private String title(Dataset data, int rounds) {
-    return "%s: %sB of data, %d clients; %s; %d s a step, %s"
+    return "%s: %sB of data, %d clients; %s; %d s a step, %s%s"
         .formatted(
             workload,
             number((double) data.bytes()),
             data.clients(),
-            cores(),
+            cores(data),
             runOptions.duration.toSeconds(),
-            rounds == 1 ? "one run" : "median (lowest to highest) of " + rounds + " runs");
+            rounds == 1 ? "one run" : "median (lowest to highest) of " + rounds + " runs",
+            against.isEmpty() ? "" : systemOptions.describeTls());
   }
 
   private PrintWriter progress() {

@@ -61,7 +61,7 @@ final class LoadSearch {
   }
 
   /** Takes ever longer strides until one load holds and another fails, then halves the gap. */
-  private double bestTrial(double firstRate) throws IOException {
+  double bestTrial(double firstRate) throws IOException {
     double held = 0;
     double failed = Double.POSITIVE_INFINITY;
     double rate = firstRate;

@@ -1,6 +1,5 @@
 package dev.rangefence.bench;
 
-import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.report.JsonReport;
 import dev.rangefence.bench.report.RunResult;
 import dev.rangefence.bench.report.TextReport;
@@ -17,15 +16,12 @@ final class Output {
       description = "Print one JSON object instead of the table and the plot.")
   boolean json;
 
-  /** Returns the exit code: 1 if Rangefence gave any stale or wrong answer. */
+  /** Returns the exit code: 1 if Rangefence gave any stale, wrong or torn answer. */
   int print(CommandSpec command, String title, Map<String, List<RunResult>> results) {
     PrintWriter out = command.commandLine().getOut();
     out.println(json ? JsonReport.of(title, results) : TextReport.of(title, results));
     boolean wrong =
-        results.values().stream()
-            .flatMap(List::stream)
-            .filter(run -> run.contender() == Contender.RANGEFENCE)
-            .anyMatch(run -> run.staleReads() + run.wrongReads() > 0);
+        results.values().stream().flatMap(List::stream).anyMatch(RunResult::breaksPromises);
     return wrong ? 1 : 0;
   }
 }

@@ -30,6 +30,20 @@ final class RunOptions {
   @Nullable Double rate;
 
   @Option(
+      names = "--turns",
+      paramLabel = "N",
+      description =
+          "With --rate: keep all systems up, and have them take N turns each, which together last"
+              + " --duration. That tells a change from the host's noise, and needs more memory.")
+  @Nullable Integer turns;
+
+  @Option(
+      names = "--burst",
+      description =
+          "Once in every 10 s of the timed load, make it two to three times as high for 1 to 2 s.")
+  boolean burst;
+
+  @Option(
       names = "--start-at",
       paramLabel = "INSTANT",
       description =
@@ -82,7 +96,9 @@ final class RunOptions {
   @Option(
       names = "--seed",
       paramLabel = "N",
-      description = "Names the keys and sets their sizes. Default: new for each run.")
+      description =
+          "Sets the keys, their sizes, the surges and the bursts. Default: new for each round of"
+              + " runs.")
   @Nullable Long seed;
 
   @Option(names = "--load-only", description = "With --connect: write the data, and stop.")
@@ -119,6 +135,12 @@ final class RunOptions {
     require(
         rate != null || (startAt == null && furtherRates.isEmpty()),
         "--start-at and --then need --rate");
+    require(
+        turns == null || (turns >= 1 && turns <= duration.toSeconds() && rate != null),
+        "--turns needs --rate, and a --duration of at least a second for each turn");
+    require(
+        turns == null || !(remote || flood || fault != null || !furtherRates.isEmpty()),
+        "--turns excludes --connect, --flood, --fault and --then");
     require(floodDepth >= 0, "--flood-depth cannot be negative");
     boolean several = share().generators() > 1;
     require(

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** One generator's results, with whole histograms, so that several can be added up exactly. */
 record SavedResults(int version, String title, Map<String, List<RunResult>> systems) {
-  private static final int VERSION = 2;
+  private static final int VERSION = 4;
 
   SavedResults(String title, Map<String, List<RunResult>> systems) {
     this(VERSION, title, systems);

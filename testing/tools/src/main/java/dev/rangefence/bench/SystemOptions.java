@@ -1,13 +1,13 @@
 package dev.rangefence.bench;
 
 import static dev.rangefence.bench.BenchCommand.require;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.OwnCluster;
 import dev.rangefence.bench.deploy.Peers;
-import dev.rangefence.bench.driver.GeneratorMain.Caller;
 import dev.rangefence.client.Copies;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.core.link.Role;
@@ -15,27 +15,21 @@ import dev.rangefence.gateway.GatewaySettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that shape the systems that the benchmark starts. */
 final class SystemOptions {
   private static final long SPARE_MEMORY_BYTES = 256L << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 200;
-
-  enum Interface {
-    CLIENT,
-    BLOCKING,
-    SERIAL,
-    BATCHED,
-    VIRTUAL,
-    GATEWAY,
-    LINKED
-  }
+  private static final int CROWD = 200;
+  private static final int PROCESSES_FOR_A_CROWD = 4;
 
   @Option(
       names = "--server-cores",
@@ -48,14 +42,25 @@ final class SystemOptions {
   @Option(
       names = "--client-cores",
       paramLabel = "N",
-      description = "Cores for the clients. Default: ${DEFAULT-VALUE}.")
-  int clientCores = 2;
+      description =
+          "Cores for the clients. Default: 2, or one for each of their processes; 4 in the scoreboard, and 8 in app-server.")
+  @Nullable Integer clientCores;
+
+  @Option(
+      names = "--client-processes",
+      paramLabel = "N",
+      description =
+          "Processes that the clients are spread over. Default: 1, or 4 from 200 clients on.")
+  @Nullable Integer clientProcesses;
 
   @Option(names = "--no-pin", description = "Let every process use every core.")
   boolean unpinned;
 
-  @Option(names = "--ranges", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  int ranges = 1024;
+  @Option(
+      names = "--ranges",
+      paramLabel = "N",
+      description = "Default: 1024, or 64000 for flash, revoke and app-server. The scoreboard has 1024.")
+  @Nullable Integer ranges;
 
   @Option(
       names = "--moves-per-minute",
@@ -70,23 +75,12 @@ final class SystemOptions {
   @Nullable Double cacheShare;
 
   @Option(
-      names = "--interface",
-      paramLabel = "KIND",
-      description =
-          "How the application reaches Rangefence: client (the default: readEach on its loop),"
-              + " blocking (getAll on a pool of threads), serial (on one thread for each client),"
-              + " batched (one getAll for all queries that are due,"
-              + " as the peers are read), virtual (getAll on a virtual thread for each query),"
-              + " gateway or linked.")
-  Interface reachedBy = Interface.CLIENT;
-
-  @Option(
       names = "--linked-servers",
       paramLabel = "N",
       description = "How many servers --interface linked embeds. Default: ${DEFAULT-VALUE}.")
   int linkedServers = 8;
 
-  @Option(names = "--tls", description = "Run Rangefence with TLS on every link.")
+  @Option(names = "--tls", description = "Run every system with TLS on every link.")
   boolean tls;
 
   @Option(
@@ -113,29 +107,68 @@ final class SystemOptions {
       description = "Keep the logs of Rangefence's nodes here.")
   @Nullable Path logFolder;
 
-  private @Nullable Cores cores;
+  @Mixin OpenSslOption openSsl = new OpenSslOption();
 
-  void validate() {
-    require(serverCores >= 1 && clientCores >= 1, "servers and clients need a core each");
+  private final Map<Integer, Cores> coresByClients = new HashMap<>();
+
+  static SystemOptions withCores(int forServers, int forClients) {
+    SystemOptions options = new SystemOptions();
+    options.serverCores = forServers;
+    options.clientCores = forClients;
+    return options;
+  }
+
+  void validate(Interface reachedBy) {
+    boolean linked = reachedBy == Interface.LINKED;
+    openSsl.validate();
+    require(
+        serverCores >= 1 && requireNonNullElse(clientCores, 1) >= 1,
+        "servers and clients need a core each");
+    require(
+        clientProcesses == null || clientProcesses == 1 || (clientProcesses > 1 && !linked),
+        "--client-processes must be at least 1, and with --interface linked just 1");
     require(linkedServers >= 2, "--linked-servers must be at least 2");
-    require(ranges >= 1, "--ranges must be at least 1");
+    require(ranges == null || ranges >= 1, "--ranges must be at least 1");
     require(movesPerMinute >= 0, "--moves-per-minute cannot be negative");
     require(
         movesPerMinute == 0 || serverCores >= 2,
         "moves need two cache servers: raise --server-cores, or give --moves-per-minute 0");
     require(cacheShare == null || cacheShare > 0, "--cache-share must be above 0");
     require(
-        !tls || !(linked() || reachedBy == Interface.GATEWAY),
+        !tls || !(linked || reachedBy == Interface.GATEWAY),
         "--tls is measured through the Java client only");
     settings.keySet().forEach(name -> role(name, '.'));
     jvmOptions.forEach(option -> role(option, '='));
   }
 
-  Cores cores() {
-    if (cores == null) {
-      cores = unpinned ? Cores.unpinned(serverCores) : Cores.divide(serverCores, clientCores);
+  /** In one process, a pause of its collector would stop hundreds of clients at once. */
+  int clientProcesses(Dataset data, Interface reachedBy) {
+    if (reachedBy == Interface.LINKED) {
+      return 1;
     }
-    return cores;
+    int usual = data.clients() >= CROWD ? PROCESSES_FOR_A_CROWD : 1;
+    return Math.min(data.clients(), requireNonNullElse(clientProcesses, usual));
+  }
+
+  Cores cores(Dataset data, Interface reachedBy) {
+    return unpinned
+        ? Cores.unpinned(serverCores)
+        : coresByClients.computeIfAbsent(
+            requireNonNullElse(clientCores, Math.max(2, clientProcesses(data, reachedBy))),
+            forClients -> Cores.divide(serverCores, forClients));
+  }
+
+  /** The spare one is for the threads that do not serve, such as the collector's. */
+  Cores coresWithASpareForServers() {
+    return unpinned
+        ? Cores.unpinned(serverCores)
+        : Cores.divide(serverCores + 1, requireNonNullElse(clientCores, 2))
+            .withServers(serverCores);
+  }
+
+  /** For the end of a report's title. */
+  String describeTls() {
+    return tls ? "; TLS, for the peers by " + openSsl.get().describe() : "";
   }
 
   List<String> jvmOptions(Role role) {
@@ -145,39 +178,30 @@ final class SystemOptions {
         .toList();
   }
 
-  /** Takes the kinds of copies that each client may keep, and its room for them. */
-  Deployment start(Contender contender, Dataset data, Copies copies, long copyBytes)
+  /** A gateway, if Rangefence is reached by one, keeps these kinds of {@code copies}. */
+  Deployment start(
+      Contender contender, Dataset data, Cores cores, Copies copies, Interface reachedBy)
       throws IOException {
+    Peers.Tls peersTls = openSsl.forPeers(tls);
     long valkeyBytes = cacheShare == null ? 0 : memoryBytes(data, serverCores);
+    int memcacheds = contender.isAlike() ? serverCores : 1;
+    long memcachedBytes =
+        cacheShare == null
+            ? memcacheds * (512L << 20) + 2 * footprintBytes(data)
+            : memoryBytes(data, 1);
     return switch (contender) {
       case RANGEFENCE ->
-          new OwnCluster(clusterSpec(data, copies, copyBytes), cores(), movesPerMinute, logFolder);
-      case VALKEY, VALKEY_TRACKING, VALKEY_LETTUCE ->
-          Peers.valkey(cores(), contender.library, valkeyBytes);
-      case MEMCACHED ->
-          Peers.memcached(
-              cores(),
-              cacheShare == null ? (512L << 20) + 2 * footprintBytes(data) : memoryBytes(data, 1));
-      case POSTGRES -> Peers.postgres(cores(), footprintBytes(data), data.clients());
+          new OwnCluster(clusterSpec(data, copies, reachedBy), cores, movesPerMinute, logFolder);
+      case VALKEY, VALKEY_TRACKING, VALKEY_ALIKE, VALKEY_LETTUCE, VALKEY_LETTUCE_TRACKING ->
+          Peers.valkey(cores, contender.library, valkeyBytes, peersTls);
+      case MEMCACHED, MEMCACHED_ALIKE ->
+          Peers.memcached(cores, memcacheds, memcachedBytes, peersTls);
+      case POSTGRES -> Peers.postgres(cores, footprintBytes(data), data.clients());
     };
   }
 
   private static long footprintBytes(Dataset data) {
     return data.bytes() + (long) ENTRY_OVERHEAD_BYTES * data.keys();
-  }
-
-  Caller caller() {
-    return switch (reachedBy) {
-      case BLOCKING -> Caller.BLOCKING;
-      case SERIAL -> Caller.SERIAL;
-      case BATCHED -> Caller.BATCHED;
-      case VIRTUAL -> Caller.VIRTUAL;
-      case CLIENT, GATEWAY, LINKED -> Caller.ON_LOOP;
-    };
-  }
-
-  boolean linked() {
-    return reachedBy == Interface.LINKED;
   }
 
   /** By default twice a fair share, since moves are random and a server may take over another's. */
@@ -187,20 +211,21 @@ final class SystemOptions {
         : (long) (cacheShare * data.bytes() / servers);
   }
 
-  private ClusterSpec clusterSpec(Dataset data, Copies copies, long copyBytes) {
+  ClusterSpec clusterSpec(Dataset data, Copies copies, Interface reachedBy) {
     long gatewayCopyBytes =
-        Math.min(copyBytes * data.clients(), GatewaySettings.DEFAULT_COPY_MEMORY_BYTES);
+        Math.min(data.copyBytes() * data.clients(), GatewaySettings.DEFAULT_COPY_MEMORY_BYTES);
     ClusterSpec spec =
         ClusterSpec.defaults()
-            .withCount(Role.CACHE, linked() ? 0 : serverCores)
+            .withCount(Role.CACHE, reachedBy == Interface.LINKED ? 0 : serverCores)
             .withCount(Role.GATEWAY, reachedBy == Interface.GATEWAY ? 1 : 0)
             .withSetting(Role.GATEWAY, "copies", copies.name().toLowerCase(Locale.ROOT))
             .withSetting(Role.GATEWAY, "copy-memory", gatewayCopyBytes)
             .withSetting(Role.CACHE, "memory", memoryBytes(data, serverCores))
             .withSetting(Role.CACHE, "threads", 1)
-            .withSetting(Role.CONTROLLER, "ranges", ranges);
+            .withSetting(Role.CONTROLLER, "ranges", requireNonNullElse(ranges, data.ranges()));
     // As in a server that has run for a while. A small cache fills its memory by itself.
     spec = cacheShare == null ? spec.withJvmOptions(Role.CACHE, "-XX:+AlwaysPreTouch") : spec;
+
     spec = tls ? spec.withTls() : spec;
     spec = storeUrl == null ? spec : spec.withStore(storeUrl);
     for (Map.Entry<String, String> setting : settings.entrySet()) {

@@ -34,6 +34,12 @@ final class TrafficOptions {
   @Nullable Integer meanBytes;
 
   @Option(
+      names = "--values",
+      paramLabel = "DIR",
+      description = "Use the files in this folder as the values. Default: generated ones.")
+  @Nullable Path values;
+
+  @Option(
       names = "--zipf",
       paramLabel = "S",
       description = "The skew of reads and writes. Default: the workload's.")
@@ -74,11 +80,17 @@ final class TrafficOptions {
   /** The traffic of a built-in workload, or else of the trace file with this name. */
   TrafficSpec resolve(String name, Share share) {
     require(copyShare >= 0, "--copy-share cannot be negative");
+    require(values == null || meanBytes == null, "--values sets the sizes, so omit --value-bytes");
     TrafficSpec spec =
         Workload.named(name)
             .map(usual ->
                 new TrafficSpec(
-                    scale(usual), null, requireNonNullElse(clients, usual.clients()), share, 0))
+                    scale(usual),
+                    null,
+                    values,
+                    requireNonNullElse(clients, usual.clients()),
+                    share,
+                    0))
             .orElseGet(() -> trace(name, share));
     require(
         spec.clients() >= 1 && spec.clients() <= MAX_CLIENTS,
@@ -118,6 +130,6 @@ final class TrafficOptions {
             .allMatch(Objects::isNull),
         "a trace sets its own objects, sizes, writes and clients");
     require(share.generators() == 1, "a trace is replayed by one generator");
-    return new TrafficSpec(null, file, new TraceTraffic(file, 0).clients(), share, 0);
+    return new TrafficSpec(null, file, values, new TraceTraffic(file, 0).clients(), share, 0);
   }
 }

@@ -3,13 +3,14 @@ package dev.rangefence.bench.check;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 
 /**
- * Values that say what they are: a CRC-32C of all that follows, the key's number, the process that
- * wrote the value, the write's number there, and random bytes or JSON.
+ * Values that say what they are: a CRC-32C of all that follows, the key's number, the generator
+ * that wrote the value, the write's number there, and random bytes, JSON or a file.
  */
 final class Values {
   private static final int KEY_AT = 4;
@@ -24,10 +25,11 @@ final class Values {
       "order customer item price total region created updated status account event source"
           .split(" ", -1);
 
-  private final int writer = ThreadLocalRandom.current().nextInt();
+  private final int writer;
   private final byte[] noise = new byte[NOISE_BYTES];
 
-  Values(boolean json) {
+  Values(boolean json, int writer) {
+    this.writer = writer;
     SplittableRandom random = new SplittableRandom();
     if (json) {
       ByteBuffer text = ByteBuffer.wrap(noise);
@@ -67,6 +69,15 @@ final class Values {
     byte[] value = new byte[Math.max(bytes, HEADER_BYTES)];
     int from = ThreadLocalRandom.current().nextInt(NOISE_BYTES - value.length);
     System.arraycopy(noise, from, value, 0, value.length);
+    return stamp(key, write, value);
+  }
+
+  /** A value that is {@code content}, but for the header at its start. */
+  byte[] make(int key, int write, byte[] content) {
+    return stamp(key, write, Arrays.copyOf(content, Math.max(content.length, HEADER_BYTES)));
+  }
+
+  private byte[] stamp(int key, int write, byte[] value) {
     var buffer = ByteBuffer.wrap(value);
     buffer.putInt(KEY_AT, key).putInt(WRITER_AT, writer).putInt(WRITE_AT, write);
     buffer.putInt(0, checksum(buffer));
@@ -81,7 +92,7 @@ final class Values {
         && value.getInt(start) == checksum(value);
   }
 
-  /** The number of the write that made an intact value, or 0 if another process made it. */
+  /** The number of the write that made an intact value, or 0 if another generator made it. */
   int write(ByteBuffer value) {
     int start = value.position();
     return value.getInt(start + WRITER_AT) == writer ? value.getInt(start + WRITE_AT) : 0;

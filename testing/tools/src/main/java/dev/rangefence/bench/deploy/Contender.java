@@ -13,9 +13,16 @@ public enum Contender {
   VALKEY(Library.JEDIS, Peers::hasValkey),
   /** Valkey with its client-side caching. */
   VALKEY_TRACKING(Library.JEDIS_TRACKING, Peers::hasValkey),
+  /** Valkey with the same callers as Rangefence has. */
+  VALKEY_ALIKE(Library.JEDIS, Peers::hasValkey),
   VALKEY_LETTUCE(Library.LETTUCE, Peers::hasValkey),
+  /** Its client-side caching, through a client that never waits for one query before the next. */
+  VALKEY_LETTUCE_TRACKING(Library.LETTUCE_TRACKING, Peers::hasValkey),
   RANGEFENCE(Library.RANGEFENCE, () -> true),
   MEMCACHED(Library.MEMCACHED, Peers::hasMemcached),
+  /** memcached with the same callers, and as many processes, as Rangefence has. */
+  MEMCACHED_ALIKE(Library.MEMCACHED, Peers::hasMemcached),
+
   POSTGRES(Library.JDBC, LocalPostgres::available);
 
   public final Library library;
@@ -26,6 +33,11 @@ public enum Contender {
   Contender(Library library, BooleanSupplier installed) {
     this.library = library;
     this.installed = installed;
+  }
+
+  /** Whether it is a peer that is run like Rangefence, and not in its own best form. */
+  public boolean isAlike() {
+    return this == VALKEY_ALIKE || this == MEMCACHED_ALIKE;
   }
 
   @Override

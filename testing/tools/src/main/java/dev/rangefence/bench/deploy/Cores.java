@@ -2,12 +2,14 @@ package dev.rangefence.bench.deploy;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.rangefence.cluster.ClusterException;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -20,11 +22,16 @@ import java.util.stream.Stream;
 public record Cores(
     int serverCount, List<Integer> servers, List<Integer> clients, List<Integer> others) {
   private static final int LEAST_OTHERS = 2;
+  private static final Pattern SERVING_THREAD =
+      Pattern.compile("cache-\\d.*|valkey-server|mc-worker");
+
+  /** Read once, since {@link #keepThisProcessAside} narrows them. */
+  private static final List<Integer> ALLOWED = List.copyOf(allowed());
 
   /** Divides the cores that this process may use. */
   public static Cores divide(int serverCount, int clientCount) {
     return Peers.onPath("taskset")
-        ? divide(allowed(), Interrupts.byCore(), serverCount, clientCount)
+        ? divide(ALLOWED, Interrupts.byCore(), serverCount, clientCount)
         : unpinned(serverCount);
   }
 
@@ -73,6 +80,16 @@ public record Cores(
     return cores;
   }
 
+  /** The same cores, shared by this many servers. */
+  public Cores withServers(int count) {
+    return new Cores(count, servers, clients, others);
+  }
+
+  /** For clients that are not measured, and so keep to the cores of storage. */
+  public Cores withClientsAside() {
+    return new Cores(serverCount, servers, others, others);
+  }
+
   /** For an application with linked servers, which does the work of both. */
   public List<Integer> clientsAndServers() {
     return Stream.concat(clients.stream(), servers.stream()).toList();
@@ -84,14 +101,41 @@ public record Cores(
    */
   public void keepThisProcessAside() throws IOException {
     if (!others.isEmpty()) {
-      String self = Long.toString(ProcessHandle.current().pid());
-      new ProcessBuilder("taskset", "-a", "-p", "-c", listOf(others), self)
-          .redirectErrorStream(true)
-          .redirectOutput(Redirect.DISCARD)
-          .start()
-          .onExit()
-          .join();
+      taskset("-ap", others, ProcessHandle.current().pid());
     }
+  }
+
+  /**
+   * Gives each serving thread of these processes a server core of its own, and leaves their other
+   * threads the cores that remain. Left to itself, the kernel often queues two on one core.
+   */
+  public void pinServingThreads(List<Long> pids) throws IOException {
+    if (servers.isEmpty()) {
+      return;
+    }
+    List<Integer> rest =
+        Stream.concat(servers.stream().skip(serverCount), others.stream()).toList();
+    int pinned = 0;
+    for (long pid : pids) {
+      taskset("-ap", rest, pid);
+      for (long thread : Usage.threads(pid, SERVING_THREAD)) {
+        taskset("-p", List.of(servers.get(pinned++ % serverCount)), thread);
+      }
+    }
+    if (pinned != serverCount) {
+      throw new ClusterException(
+          "found %d serving threads to pin, not %d: run with --no-pin"
+              .formatted(pinned, serverCount));
+    }
+  }
+
+  private static void taskset(String mode, List<Integer> cores, long id) throws IOException {
+    new ProcessBuilder("taskset", mode, "-c", listOf(cores), Long.toString(id))
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.DISCARD)
+        .start()
+        .onExit()
+        .join();
   }
 
   private static String listOf(List<Integer> cores) {

@@ -1,6 +1,7 @@
 package dev.rangefence.bench.deploy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.rangefence.bench.driver.Application.Caller;
 import dev.rangefence.bench.driver.GeneratorMain;
 import dev.rangefence.bench.driver.GeneratorMain.Setup;
 import dev.rangefence.bench.driver.Library;
@@ -11,6 +12,7 @@ import dev.rangefence.cluster.JavaCommand;
 import dev.rangefence.cluster.Waiting;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
@@ -18,37 +20,36 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The handle on a {@link GeneratorMain} process. */
-public final class GeneratorProcess implements AutoCloseable {
+final class GeneratorProcess implements Closeable {
   private static final Duration EXIT_LIMIT = Duration.ofSeconds(3);
-
-  private static final long BASE_HEAP_BYTES = 1536L << 20;
 
   private final ObjectMapper json = new ObjectMapper();
   private final Process process;
   private final BufferedWriter orders;
 
-  public GeneratorProcess(Setup setup, Cores cores, List<String> jvmOptions) throws IOException {
+  GeneratorProcess(Setup setup, Cores cores, List<String> jvmOptions) throws IOException {
     // A heap that grows faults its pages in while queries wait, which stalled every system alike.
     Library library = setup.endpoint().library();
-    long heapBytes = BASE_HEAP_BYTES + 3 * setup.copyBytes() * setup.traffic().clients();
+    long heapBytes = setup.application().heapBytes();
     List<String> words =
         new ArrayList<>(
             List.of(
                 "-Xms" + heapBytes, "-Xmx" + heapBytes, "-XX:+AlwaysPreTouch", "-XX:-ZProactive"));
-    // Every client is quicker with huge pages, which ZGC cannot have everywhere. Peers' clients
-    // hold
-    // little for long, and do best with the parallel collector. Copies would make that one pause.
+    // Every client is quicker with huge pages, which ZGC cannot have everywhere. A peer in its best
+    // form gets the parallel collector, which suits it most. All others have the JVM's default.
+    boolean tuned = library != Library.RANGEFENCE && setup.application().caller() == Caller.BATCHED;
     if (library != Library.LINKED) {
-      String collector = library == Library.RANGEFENCE ? "-XX:+UseG1GC" : "-XX:+UseParallelGC";
-      words.addAll(List.of("-XX:-UseZGC", collector, "-XX:+UseTransparentHugePages"));
-    }
-    if (library == Library.RANGEFENCE) {
-      // By default G1 would move each new large copy fifteen times, with all threads stopped.
-      words.add("-XX:MaxTenuringThreshold=1");
+      words.addAll(
+          List.of(
+              "-XX:-UseZGC",
+              tuned ? "-XX:+UseParallelGC" : "-XX:+UseG1GC",
+              "-XX:+UseTransparentHugePages"));
     }
     words.addAll(jvmOptions);
     words.add(GeneratorMain.class.getName());
     ProcessBuilder builder = JavaCommand.of("tool", words).redirectError(Redirect.INHERIT);
+    // An application does not get the launcher's thresholds for the compiler.
+    builder.command().removeIf(word -> word.startsWith("-XX:Tier4") && !jvmOptions.contains(word));
     List<Integer> pinned = library == Library.LINKED ? cores.clientsAndServers() : cores.clients();
     builder.command().addAll(0, Cores.pinTo(pinned));
     process = builder.start();
@@ -56,12 +57,32 @@ public final class GeneratorProcess implements AutoCloseable {
     send(setup);
   }
 
-  public Measurement run(Step step) throws IOException {
+  /** Replaces its clients. The JVM and its compiled code stay. */
+  void replace(Setup setup) throws IOException {
+    send(setup);
+  }
+
+  void prepare(Step step) throws IOException {
     send(step);
+  }
+
+  void awaitReady() throws IOException {
+    awaitLine(GeneratorMain.READY);
+  }
+
+  void begin() throws IOException {
+    send("begin");
+  }
+
+  Measurement result() throws IOException {
+    return json.readValue(awaitLine("{"), Measurement.class);
+  }
+
+  private String awaitLine(String start) throws IOException {
     BufferedReader output = process.inputReader();
     for (String line = output.readLine(); line != null; line = output.readLine()) {
-      if (line.startsWith("{")) {
-        return json.readValue(line, Measurement.class);
+      if (line.startsWith(start)) {
+        return line;
       }
       System.err.println(line); // The JVM's own log.
     }

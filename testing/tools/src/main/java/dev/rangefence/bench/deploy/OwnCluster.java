@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.bench.driver.Endpoint;
 import dev.rangefence.bench.driver.Library;
-import dev.rangefence.bench.driver.LinkedDriver;
+import dev.rangefence.bench.driver.LinkedServers;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Latencies;
 import dev.rangefence.cluster.ClusterSpec;
@@ -42,10 +42,7 @@ public final class OwnCluster implements Deployment {
   private final @Nullable Path logFolder;
   private @Nullable LocalNode struck;
 
-  /**
-   * If {@code spec} has gateways, the clients go through them. If it has no cache server, they
-   * embed one.
-   */
+  /** If {@code spec} has no cache server, the clients embed some. */
   public OwnCluster(ClusterSpec spec, Cores cores, int movesPerMinute, @Nullable Path logFolder) {
     this.logFolder = logFolder;
     cluster =
@@ -68,24 +65,32 @@ public final class OwnCluster implements Deployment {
     if (isLinked()) {
       return new Endpoint(Library.LINKED, cluster.addresses(Role.CONTROLLER), null);
     }
-    return cluster.nodes(Role.GATEWAY).isEmpty()
-        ? running.endpoint()
-        : new Endpoint(Library.GATEWAY, cluster.addresses(Role.GATEWAY), null);
+    return running.endpoint();
+  }
+
+  public Endpoint gateways() {
+    return new Endpoint(Library.GATEWAY, cluster.addresses(Role.GATEWAY), null);
   }
 
   @Override
   public Map<Count, Long> totals() {
     Map<Count, Long> totals = new HashMap<>(running.totals());
-    CPU_COUNTS.forEach((role, count) -> totals.put(count, Usage.cpuNanos(pids(role))));
+    totals.putAll(cpuOf(cluster));
+    return totals;
+  }
+
+  static Map<Count, Long> cpuOf(LocalCluster cluster) {
+    Map<Count, Long> totals = new HashMap<>();
+    CPU_COUNTS.forEach((role, count) -> totals.put(count, Usage.cpuNanos(pids(cluster, role))));
     return totals;
   }
 
   @Override
   public long peakResidentBytes() {
-    return Usage.peakResidentBytes(pids(Role.CACHE));
+    return Usage.peakResidentBytes(pids(cluster, Role.CACHE));
   }
 
-  private List<Long> pids(Role role) {
+  private static List<Long> pids(LocalCluster cluster, Role role) {
     return cluster.nodes(role).stream().flatMap(node -> node.pid().stream().boxed()).toList();
   }
 
@@ -95,13 +100,18 @@ public final class OwnCluster implements Deployment {
   }
 
   @Override
+  public void stopMoves() {
+    running.stopMoves();
+  }
+
+  @Override
   public void takeMoves(Latencies moves) {
     running.takeMoves(moves);
   }
 
   /** Returns the ranges of the server that faults strike. Moves leave it alone from now on. */
   public List<Interval> chooseVictim() {
-    String name = isLinked() ? LinkedDriver.VICTIM : victim().name();
+    String name = isLinked() ? LinkedServers.VICTIM : victim().name();
     running.spare(name);
     return cluster.admin().ranges().join().stream()
         .filter(range -> name.equals(range.owner()))

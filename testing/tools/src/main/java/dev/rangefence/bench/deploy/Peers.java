@@ -2,6 +2,7 @@ package dev.rangefence.bench.deploy;
 
 import dev.rangefence.bench.driver.Library;
 import dev.rangefence.core.Address;
+import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.postgres.LocalPostgres;
 import java.io.File;
 import java.io.IOException;
@@ -11,13 +12,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** Starts the systems that Rangefence is compared with, each set up to do its best. */
 public final class Peers {
-  private static final String VALKEY = "valkey-server";
+  static final String VALKEY = "valkey-server";
   private static final String MEMCACHED = "memcached";
 
   private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
+
+  /** Whether a peer's links have TLS, and from which library. */
+  public record Tls(boolean wanted, OpenSsl library) {}
 
   private interface Starter {
     void start(PeerProcesses peer, Address address) throws IOException;
@@ -30,43 +35,53 @@ public final class Peers {
    *
    * @param memoryBytes the limit of each, or 0 for none
    */
-  public static Deployment valkey(Cores cores, Library library, long memoryBytes)
+  public static Deployment valkey(Cores cores, Library library, long memoryBytes, Tls tls)
       throws IOException {
     return start(
         library,
         cores.serverCount(),
-        (peer, address) ->
-            peer.start(
-                words(
-                    Cores.pinTo(cores.servers()),
-                    "env",
-                    "MALLOC_CONF=thp:always",
-                    "JE_MALLOC_CONF=thp:always",
-                    VALKEY,
-                    "--disable-thp",
-                    "no",
-                    "--bind",
-                    address.host(),
-                    "--port",
-                    address.port(),
-                    "--save",
-                    "",
-                    "--appendonly",
-                    "no",
-                    "--maxmemory",
-                    memoryBytes,
-                    "--maxmemory-policy",
-                    memoryBytes == 0 ? "noeviction" : "allkeys-lfu",
-                    "--tracking-table-max-keys",
-                    0),
-                () -> accepts(address)));
+        tls,
+        (peer, address) -> {
+          List<String> command =
+              words(
+                  Cores.pinTo(cores.servers()),
+                  "env",
+                  "MALLOC_CONF=thp:always",
+                  "JE_MALLOC_CONF=thp:always",
+                  VALKEY,
+                  "--disable-thp",
+                  "no",
+                  "--bind",
+                  address.host(),
+                  tls.wanted() ? "--tls-port" : "--port",
+                  address.port(),
+                  "--save",
+                  "",
+                  "--appendonly",
+                  "no",
+                  "--maxmemory",
+                  memoryBytes,
+                  "--maxmemory-policy",
+                  memoryBytes == 0 ? "noeviction" : "allkeys-lfu",
+                  "--tracking-table-max-keys",
+                  0);
+          TlsFolder keys = peer.certificates();
+          if (keys != null) {
+            command.addAll(List.of("--port", "0", "--tls-auth-clients", "no"));
+            command.addAll(List.of("--tls-cert-file", keys.certificate().toString()));
+            command.addAll(List.of("--tls-key-file", keys.key().toString()));
+          }
+          peer.start(command, () -> accepts(address));
+        });
   }
 
-  /** One process with a thread for each core. */
-  public static Deployment memcached(Cores cores, long memoryBytes) throws IOException {
+  /** A thread for each core. The threads and the memory are divided among {@code processes}. */
+  public static Deployment memcached(Cores cores, int processes, long memoryBytes, Tls tls)
+      throws IOException {
     return start(
         Library.MEMCACHED,
-        1,
+        processes,
+        tls,
         (peer, address) -> {
           List<String> command =
               words(
@@ -74,11 +89,20 @@ public final class Peers {
                   MEMCACHED,
                   "--listen=" + address.host(),
                   "--port=" + address.port(),
-                  "--threads=" + cores.serverCount(),
-                  "--memory-limit=" + Math.max(64, memoryBytes >> 20),
+                  "--threads=" + cores.serverCount() / processes,
+                  "--memory-limit=" + Math.max(64, (memoryBytes / processes) >> 20),
                   "--max-item-size=17m",
                   "--conn-limit=4096",
                   "--user=nobody");
+          TlsFolder keys = peer.certificates();
+          if (keys != null) {
+            command.add("--enable-ssl");
+            command.add(
+                "--extended=ssl_chain_cert=%s,ssl_key=%s"
+                    .formatted(keys.certificate(), keys.key()));
+            // In KB. With the default of 16, a large value takes several system calls.
+            command.add("--extended=ssl_wbuf_size=256");
+          }
           if (hasHugePages()) {
             command.add("--enable-largepages");
           }
@@ -91,6 +115,7 @@ public final class Peers {
     return start(
         Library.JDBC,
         1,
+        new Tls(false, new OpenSsl(null)),
         (peer, address) -> {
           var server =
               LocalPostgres.start(
@@ -121,13 +146,19 @@ public final class Peers {
   }
 
   static boolean onPath(String program) {
-    return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
-        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
+    return find(program).isPresent();
   }
 
-  private static Deployment start(Library library, int servers, Starter starter)
+  static Optional<Path> find(String program) {
+    return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+        .map(folder -> Path.of(folder, program).toAbsolutePath())
+        .filter(Files::isExecutable)
+        .findFirst();
+  }
+
+  private static Deployment start(Library library, int servers, Tls tls, Starter starter)
       throws IOException {
-    var peer = new PeerProcesses(library, servers);
+    var peer = new PeerProcesses(library, servers, tls);
     try {
       for (Address address : peer.endpoint().servers()) {
         starter.start(peer, address);

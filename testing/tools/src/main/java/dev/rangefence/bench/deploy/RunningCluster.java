@@ -94,7 +94,7 @@ public final class RunningCluster implements Deployment {
 
   @Override
   public void startMoves() {
-    if (leading && movesPerMinute > 0) {
+    if (leading && movesPerMinute > 0 && churner == null) {
       churner =
           Churner.start(
               access, movesPerMinute, ThreadLocalRandom.current().nextLong(), moveNanos::add);
@@ -107,7 +107,8 @@ public final class RunningCluster implements Deployment {
     }
   }
 
-  void stopMoves() {
+  @Override
+  public void stopMoves() {
     if (churner != null) {
       churner.close();
       churner = null;

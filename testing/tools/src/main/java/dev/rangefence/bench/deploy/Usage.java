@@ -1,11 +1,16 @@
 package dev.rangefence.bench.deploy;
 
+import dev.rangefence.bench.load.Count;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What the operating system says that processes have used. */
@@ -19,6 +24,31 @@ public final class Usage {
         .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
         .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
         .sum();
+  }
+
+  /** The running totals of this machine's time and of its stolen time. Empty but on Linux. */
+  public static Map<Count, Long> machineTicks() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+      // Steal is the eighth. The guests' times that follow are part of the first two.
+      long[] ticks =
+          Arrays.stream(lines.findFirst().orElseThrow().split(" +", -1))
+              .skip(1)
+              .limit(8)
+              .mapToLong(Long::parseLong)
+              .toArray();
+      return Map.of(Count.MACHINE_TICKS, Arrays.stream(ticks).sum(), Count.STOLEN_TICKS, ticks[7]);
+    } catch (IOException notLinux) {
+      return Map.of();
+    }
+  }
+
+  /** The ids of a process's threads whose names match. */
+  static List<Long> threads(long pid, Pattern name) throws IOException {
+    try (Stream<Path> all = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
+      return all.map(thread -> Long.parseLong(thread.toFile().getName()))
+          .filter(thread -> status(thread, "Name").filter(name.asMatchPredicate()).isPresent())
+          .toList();
+    }
   }
 
   static long peakResidentBytes(Collection<Long> pids) {

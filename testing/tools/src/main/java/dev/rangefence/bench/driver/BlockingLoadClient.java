@@ -1,6 +1,6 @@
 package dev.rangefence.bench.driver;
 
-import dev.rangefence.bench.driver.GeneratorMain.Caller;
+import dev.rangefence.bench.driver.Application.Caller;
 import dev.rangefence.bench.load.LoadClient;
 import dev.rangefence.bench.load.Pacer;
 import dev.rangefence.bench.load.PreciseSleep;
@@ -12,9 +12,7 @@ import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
-import dev.rangefence.core.internal.Raw;
 import dev.rangefence.core.time.Loop;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -22,9 +20,6 @@ import java.util.List;
 
 /** One Rangefence client, read through its blocking {@code getAll}. Writes do not hold it up. */
 final class BlockingLoadClient implements LoadClient {
-  /** Of all clients together: about as many as a servlet container has. */
-  private static final int POOL_THREADS = 256;
-
   private final RangefenceClient client;
   private final Loop loop;
   private final Traffic traffic;
@@ -34,12 +29,12 @@ final class BlockingLoadClient implements LoadClient {
   private int dueKeys;
 
   BlockingLoadClient(
-      RangefenceClient client, Loop loop, Traffic traffic, Caller caller, int clients) {
+      RangefenceClient client, Loop loop, Traffic traffic, Caller caller, int threads) {
     this.client = client;
     this.loop = loop;
     this.traffic = traffic;
     this.caller = caller;
-    this.threads = Math.max(1, POOL_THREADS / clients);
+    this.threads = threads;
   }
 
   @Override
@@ -47,7 +42,7 @@ final class BlockingLoadClient implements LoadClient {
     if (caller == Caller.BLOCKING) {
       PreciseSleep.drive(pacer, threads);
     } else if (caller == Caller.VIRTUAL) {
-      RangefenceLoadClient.drive(pacer, loop); // As a server's I/O thread starts each request's.
+      PreciseSleep.driveOn(loop, pacer); // As a server's I/O thread starts each request's.
     } else {
       LoadClient.super.drive(pacer);
     }
@@ -82,27 +77,14 @@ final class BlockingLoadClient implements LoadClient {
   private void getAll(List<Query> queries, int keyCount) {
     List<Key> keys = new ArrayList<>(keyCount);
     for (Query query : queries) {
-      Collections.addAll(keys, RangefenceLoadClient.keys(query, traffic));
+      Collections.addAll(keys, RangefenceReads.keys(query, traffic));
     }
     try {
       Iterator<Versioned> answers = client.getAll(keys).iterator();
-      queries.forEach(query -> check(query, answers));
+      queries.forEach(query -> RangefenceReads.check(query, answers));
     } catch (ReadException e) {
       queries.forEach(query -> query.fail(e));
     }
-  }
-
-  private static void check(Query query, Iterator<Versioned> answers) {
-    for (int index = 0; index < query.size(); index++) {
-      Versioned answer = answers.next();
-      if (answer.found()) {
-        // The checksum would copy a read-only buffer, which no peer's value is.
-        query.found(index, ByteBuffer.wrap(Raw.array(answer.value())), answer.version().value());
-      } else {
-        query.missing(index);
-      }
-    }
-    query.done();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.rangefence.bench.driver;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Driver;
 import dev.rangefence.bench.load.LoadClient;
@@ -16,30 +14,27 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.DefaultJedisClientConfig;
-import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.JedisSocketFactory;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.PushConsumerContext;
 
 /**
  * The Redis protocol through Jedis, with one pipelined MGET for each query and server.
  *
- * <p>Given room for copies, it uses Valkey's client-side caching ({@code CLIENT TRACKING}). Jedis's
- * own cache is LRU, keeps whole MGET replies and cannot pipeline, so the copies are kept by key in
- * Caffeine, which serves Valkey better.
+ * <p>Given room for copies, it uses Valkey's client-side caching ({@code CLIENT TRACKING}).
  */
 final class JedisDriver implements Driver {
-  private static final byte[] NOT_FOUND = {};
-  private static final int ENTRY_OVERHEAD_BYTES = 64;
-
   private final List<Address> servers;
+  private final PeerSockets sockets;
   private final Traffic traffic;
-  private final boolean evicts;
+  private final Endpoint endpoint;
   private final long copyBytes;
   private final LongAdder localReads = new LongAdder();
 
   JedisDriver(Endpoint endpoint, Traffic traffic, long copyBytes) {
     this.servers = endpoint.servers();
-    this.evicts = endpoint.evicts();
+    sockets = new PeerSockets(endpoint);
+    this.endpoint = endpoint;
     this.traffic = traffic;
     this.copyBytes = copyBytes;
     // With the default of 8 KB, a 20 KB value costs three system calls.
@@ -57,21 +52,14 @@ final class JedisDriver implements Driver {
   }
 
   private final class JedisClient extends PipelinedClient {
-    private final @Nullable Cache<ByteBuffer, byte[]> copies =
-        copyBytes == 0
-            ? null
-            : Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(copyBytes)
-                .<ByteBuffer, byte[]>weigher(
-                    (name, value) -> ENTRY_OVERHEAD_BYTES + name.capacity() + value.length)
-                .build();
+    private final @Nullable TrackedCopies copies =
+        copyBytes == 0 ? null : new TrackedCopies(copyBytes);
     private final List<Link> links =
-        servers.stream().map(server -> new Link(server, copies)).toList();
+        servers.stream().map(server -> new Link(() -> sockets.open(server), copies)).toList();
     private boolean batchOpen;
 
     JedisClient() {
-      super(evicts);
+      super(endpoint);
     }
 
     @Override
@@ -91,15 +79,10 @@ final class JedisDriver implements Driver {
       var shards = new Shards(query, traffic, links.size());
       int local = 0;
       for (int index = 0; index < query.size(); index++) {
-        byte[] copy =
-            copies == null
-                ? null
-                : copies.getIfPresent(ByteBuffer.wrap(traffic.name(query.key(index))));
-        if (copy == null) {
-          shards.ask(index);
-        } else {
+        if (copies != null && copies.answer(query, index, traffic.name(query.key(index)))) {
           local++;
-          query.answer(index, copy.length == 0 ? null : copy);
+        } else {
+          shards.ask(index);
         }
       }
       localReads.add(local);
@@ -125,8 +108,8 @@ final class JedisDriver implements Driver {
           } else {
             query.answer(index, value);
           }
-          if (copies != null && (value != null || !evicts)) {
-            copies.put(ByteBuffer.wrap(shards.name(index)), value == null ? NOT_FOUND : value);
+          if (copies != null && (value != null || !endpoint.evicts())) {
+            copies.keep(shards.name(index), value);
           }
           index = shards.next(shard, index);
         }
@@ -163,11 +146,8 @@ final class JedisDriver implements Driver {
 
   /** Reaches the hooks that Jedis's own pipeline and cache use. */
   private static final class Link extends Connection {
-    /** With no timeouts the JDK reads by one system call, rather than by three. */
-    Link(Address server, @Nullable Cache<ByteBuffer, byte[]> copies) {
-      super(
-          new HostAndPort(server.host(), server.port()),
-          DefaultJedisClientConfig.builder().resp3().timeoutMillis(0).build());
+    Link(JedisSocketFactory socket, @Nullable TrackedCopies copies) {
+      super(socket, DefaultJedisClientConfig.builder().resp3().timeoutMillis(0).build());
       if (copies != null) {
         addPushConsumer(push -> invalidate(push, copies));
         sendCommand(Command.CLIENT, "TRACKING", "ON");
@@ -175,10 +155,9 @@ final class JedisDriver implements Driver {
       }
     }
 
-    private static PushConsumerContext invalidate(
-        PushConsumerContext push, Cache<ByteBuffer, byte[]> copies) {
+    private static PushConsumerContext invalidate(PushConsumerContext push, TrackedCopies copies) {
       for (Object name : (List<?>) push.getMessage().getContent().get(1)) {
-        copies.invalidate(ByteBuffer.wrap((byte[]) name));
+        copies.drop(ByteBuffer.wrap((byte[]) name));
       }
       push.drop();
       return push;

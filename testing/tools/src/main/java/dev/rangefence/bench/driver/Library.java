@@ -10,6 +10,7 @@ public enum Library {
   /** Jedis with copies in the client, which Valkey invalidates. */
   JEDIS_TRACKING,
   LETTUCE,
+  LETTUCE_TRACKING,
   MEMCACHED,
   JDBC
 }

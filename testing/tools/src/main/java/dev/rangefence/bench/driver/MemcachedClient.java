@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.util.RedisInputStream;
@@ -42,13 +43,13 @@ final class MemcachedClient extends PipelinedClient {
   private final List<Link> links = new ArrayList<>();
 
   /** {@code namesFit} is what {@link #takesNamesOf} says, which is worth asking only once. */
-  MemcachedClient(Endpoint endpoint, Traffic traffic, boolean namesFit) throws IOException {
-    super(endpoint.evicts());
+  MemcachedClient(Endpoint endpoint, PeerSockets sockets, Traffic traffic, boolean namesFit)
+      throws IOException {
+    super(endpoint);
     this.traffic = traffic;
     this.namesFit = namesFit;
     for (Address server : endpoint.servers()) {
-      Socket socket = new Socket(server.host(), server.port());
-      socket.setTcpNoDelay(true);
+      Socket socket = sockets.open(server);
       links.add(
           new Link(
               socket,
@@ -67,7 +68,7 @@ final class MemcachedClient extends PipelinedClient {
   }
 
   /** A name that is too long or holds a space goes by its digest, as applications send it. */
-  private byte[] legal(byte[] name) {
+  static byte[] legal(byte[] name, boolean namesFit) {
     return namesFit || fits(name) ? name : ascii(UUID.nameUUIDFromBytes(name).toString());
   }
 
@@ -84,7 +85,7 @@ final class MemcachedClient extends PipelinedClient {
         out.write(GET);
         for (; index >= 0; index = shards.next(shard, index)) {
           out.write(' ');
-          out.write(legal(shards.name(index)));
+          out.write(legal(shards.name(index), namesFit));
         }
         out.write(LINE_END);
       }
@@ -104,7 +105,7 @@ final class MemcachedClient extends PipelinedClient {
     RedisInputStream in = links.get(shard).in;
     byte[] line = in.readLineBytes();
     for (int index = shards.next(shard, -1); index >= 0; index = shards.next(shard, index)) {
-      byte[] name = legal(shards.name(index));
+      byte[] name = legal(shards.name(index), namesFit);
       int nameEnd = NAME_AT + name.length;
       if (line.length > nameEnd
           && line[nameEnd] == ' '
@@ -149,12 +150,15 @@ final class MemcachedClient extends PipelinedClient {
     byte[] name = traffic.name(key);
     Link link = links.get(Shards.of(name, links.size()));
     link.out.write(ascii(command));
-    link.out.write(legal(name));
+    link.out.write(legal(name, namesFit));
     if (value != null) {
       link.out.write(ascii(" 0 0 " + value.length + "\r\n"));
       link.out.write(value);
     }
     link.out.write(LINE_END);
+    if (link.socket instanceof SSLSocket) {
+      link.out.flush(); // memcached 1.6.18 never reads what follows a value in the same TLS record.
+    }
     return link.in;
   }
 

@@ -26,8 +26,8 @@ abstract class PipelinedClient implements LoadClient {
   private final Queue<Map.Entry<Integer, byte[]>> refills = new ArrayDeque<>();
   private final boolean evicts;
 
-  PipelinedClient(boolean evicts) {
-    this.evicts = evicts;
+  PipelinedClient(Endpoint endpoint) {
+    this.evicts = endpoint.evicts();
   }
 
   /** Buffers a write that puts an evicted value back, unless the key has one again. */

@@ -1,11 +1,13 @@
 package dev.rangefence.bench.driver;
 
-import dev.rangefence.bench.driver.GeneratorMain.Caller;
+import dev.rangefence.bench.driver.Application.Caller;
 import dev.rangefence.bench.driver.GeneratorMain.Setup;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Driver;
 import dev.rangefence.bench.load.LoadClient;
+import dev.rangefence.bench.load.PreciseSleep;
 import dev.rangefence.bench.workload.Traffic;
+import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.time.Loop;
@@ -20,41 +22,58 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The Java client. Its clients share a loop for each core. */
+/** The Java client. Those that are called on their loop share one for each core. */
 final class RangefenceDriver implements Driver {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int READY_ATTEMPTS = 12;
 
   private final Setup setup;
   private final Traffic traffic;
-  private final Loops loops = new Loops("client", Runtime.getRuntime().availableProcessors());
+  private final Loops loops;
   private final List<RangefenceClient> clients = new ArrayList<>();
 
   RangefenceDriver(Setup setup, Traffic traffic) {
     this.setup = setup;
     this.traffic = traffic;
+    loops = new Loops("client", setup.clients().cores());
   }
 
   @Override
   public LoadClient connect() {
+    Application application = setup.application();
     Loop loop = loops.next();
     Path credentials = setup.endpoint().credentials();
-    RangefenceClient client =
+    ClientBuilder builder =
         RangefenceClient.builder(setup.endpoint().servers())
-            .name("bench-" + setup.traffic().share().index() + "-" + clients.size())
+            .name(
+                "bench-%d-%d-%d"
+                    .formatted(
+                        setup.traffic().share().index(),
+                        ProcessHandle.current().pid(),
+                        clients.size()))
             .security(
                 credentials == null ? Security.none() : new TlsFolder(credentials).forClient())
-            .loop(loop)
             .readTimeout(TIMEOUT)
             .writeTimeout(TIMEOUT)
-            .copies(setup.copies())
-            .copyMemoryBytes(setup.copyBytes())
+            .copies(application.copies());
+    if (application.copyBytes() != null) {
+      builder.copyMemoryBytes(application.copyBytes());
+    }
+    Caller caller = application.caller();
+    RangefenceClient client =
+        (caller == Caller.PLAIN || caller == Caller.BLOCKING ? builder : builder.loop(loop))
             .build();
     awaitReady(client);
     clients.add(client);
-    return setup.caller() == Caller.ON_LOOP
-        ? new RangefenceLoadClient(client, loop, traffic)
-        : new BlockingLoadClient(client, loop, traffic, setup.caller(), setup.traffic().clients());
+    return switch (caller) {
+      case ON_LOOP ->
+          new AsyncLoadClient(client, traffic, pacer -> PreciseSleep.driveOn(loop, pacer));
+      case PLAIN ->
+          new AsyncLoadClient(
+              client, traffic, pacer -> PreciseSleep.drive(pacer, application.callers()));
+      case BLOCKING, SERIAL, BATCHED, VIRTUAL ->
+          new BlockingLoadClient(client, loop, traffic, caller, application.callers());
+    };
   }
 
   /** Many generators that start on one machine are slower than one read's timeout. */

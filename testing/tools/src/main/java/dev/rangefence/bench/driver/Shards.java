@@ -56,6 +56,11 @@ final class Shards {
     return NONE;
   }
 
+  /** The shard that this key is asked of, or -1. */
+  int shardOf(int index) {
+    return shardByIndex[index];
+  }
+
   byte[] name(int index) {
     return names[index];
   }

@@ -36,14 +36,26 @@ public enum Count {
   READ_BYTES,
   STALE_READS,
   WRONG_READS,
+  /** Queries whose values were certainly not all current at one instant. */
+  TORN_QUERIES,
+  /** The time that it took to build the clients until they were ready, in their first step. */
+  CONNECT_NANOS,
   /** Keys that cache servers were asked for. */
   CACHE_READS,
   CACHE_HITS,
   STORAGE_READS,
+  /** Times that a thread of the clients' process went to sleep, and so had to be woken. */
+  CLIENT_WAKE_UPS,
+  /** TCP segments with data. Over loopback that is one for each write of up to 64 KB. */
+  CLIENT_PACKETS_SENT,
+  CLIENT_WIRE_BYTES,
   CLIENT_CPU_NANOS,
   CACHE_CPU_NANOS,
   STORAGE_CPU_NANOS,
-  CONTROLLER_CPU_NANOS;
+  CONTROLLER_CPU_NANOS,
+  /** The time of all this machine's cores, and the part that its host gave to other machines. */
+  MACHINE_TICKS,
+  STOLEN_TICKS;
 
   public static Count slowQueries(Delay delay) {
     return valueOf("SLOW_" + delay);

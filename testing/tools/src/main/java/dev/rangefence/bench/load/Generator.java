@@ -2,6 +2,7 @@ package dev.rangefence.bench.load;
 
 import dev.rangefence.bench.check.FreshnessCheck;
 import dev.rangefence.bench.load.Step.Mode;
+import dev.rangefence.bench.workload.Bursts;
 import dev.rangefence.bench.workload.Operation;
 import dev.rangefence.bench.workload.Operation.Change;
 import dev.rangefence.bench.workload.Operation.Kind;
@@ -11,7 +12,7 @@ import dev.rangefence.bench.workload.Traffic;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.IntervalMap;
 import java.io.IOException;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** All the clients of one run. It carries out one step at a time, and watches over it. */
+/** The clients of one process. It carries out one step at a time, and watches over it. */
 public final class Generator implements AutoCloseable {
   private static final long START_DELAY_NANOS = 2 * Pacer.READY_PAUSE_NANOS;
   private static final long POLL_MILLIS = 50;
@@ -36,8 +37,10 @@ public final class Generator implements AutoCloseable {
   /** Sixteen queries of 20 KB values. Deeper pipelines fall out of the processor's cache. */
   private static final long BATCH_BYTES_PER_KEY = 330_000;
 
-  /** Of all clients together. With more, writes that only wait their turn would count as late. */
-  private static final int LOADING_WRITES = 2048;
+  /** The most of all clients together. */
+  private static final int LOADING_WRITES = 4096;
+
+  private static final int SWEEP_KEYS = 8;
 
   private final Driver driver;
   private final Traffic traffic;
@@ -45,34 +48,54 @@ public final class Generator implements AutoCloseable {
   private final FreshnessCheck check;
   private final Consumer<String> progress;
   private final List<LoadClient> loadClients = new ArrayList<>();
+  private final Clients clients;
+  private final int[] numbers;
   private final int maxBatch;
   private double queriesSoFar;
+  private long unreportedConnectNanos;
 
   public Generator(
-      Driver driver, Traffic traffic, Share share, int clients, Consumer<String> progress)
+      Driver driver,
+      Traffic traffic,
+      Share share,
+      Clients clients,
+      Path ledger,
+      Consumer<String> progress)
       throws IOException {
     this.driver = driver;
     this.traffic = traffic;
     this.share = share;
     this.progress = progress;
-    check = new FreshnessCheck(traffic, share);
+    this.clients = clients;
+    numbers = clients.numbers();
+    check = new FreshnessCheck(traffic, share, ledger);
     long meanBytes = 1 + traffic.totalBytes() / traffic.writableKeys();
     maxBatch = Math.clamp(BATCH_BYTES_PER_KEY / meanBytes, 4, 128);
-    for (int client = 0; client < clients; client++) {
+    long startNanos = System.nanoTime();
+    for (int client = 0; client < numbers.length; client++) {
       loadClients.add(driver.connect());
     }
+    unreportedConnectNanos = System.nanoTime() - startNanos;
   }
 
   public Measurement run(Step step) throws InterruptedException {
+    return run(step, () -> {});
+  }
+
+  /** Calls {@code ready} once its clients are, and begins the step when that returns. */
+  public Measurement run(Step step, Runnable ready) throws InterruptedException {
+    double offered = step.queriesPerSecond() * clients.share();
+    Seconds bySecond = new Seconds(step.fromSecond());
     Predicate<Read> watched = watched(step);
-    int batch =
+    LoadingWindow loading =
         step.mode() == Mode.LOAD
-            ? Math.clamp(LOADING_WRITES / loadClients.size(), 1, maxBatch)
-            : maxBatch;
+            ? new LoadingWindow((int) (LOADING_WRITES * clients.share()))
+            : null;
     List<Pacer> pacers = new ArrayList<>();
     for (LoadClient loadClient : loadClients) {
-      var operations = operations(step, pacers.size());
-      var pacer = new Pacer(loadClient, check, operations, watched, step, batch);
+      var operations = operations(step, numbers[pacers.size()]);
+      var pacer =
+          new Pacer(loadClient, check, operations, watched, step, maxBatch, loading, bySecond);
       pacers.add(pacer);
       loadClient.drive(pacer);
     }
@@ -80,6 +103,7 @@ public final class Generator implements AutoCloseable {
       Thread.sleep(1);
     }
     Map<Count, Long> before = totals();
+    ready.run();
     long startNanos = System.nanoTime() + START_DELAY_NANOS;
     pacers.forEach(pacer -> pacer.start(startNanos));
     if (step.crashesLinked()) {
@@ -93,10 +117,13 @@ public final class Generator implements AutoCloseable {
     double seconds = complete && step.openLoop() ? step.seconds() : elapsedSeconds;
 
     Tally tally = sum(pacers, true);
+    bySecond.addTo(tally);
+    tally.add(Count.CONNECT_NANOS, unreportedConnectNanos);
+    unreportedConnectNanos = 0;
     if (complete) {
       double unsentSeconds =
           pacers.stream().mapToLong(Pacer::unsentNanos).average().orElse(0) / 1e9;
-      tally.queries.fail((long) Math.ceil(unsentSeconds * step.queriesPerSecond()));
+      tally.queries.fail((long) Math.ceil(unsentSeconds * offered));
     }
     tally.addRise(before, totals());
     pacers.stream()
@@ -104,20 +131,35 @@ public final class Generator implements AutoCloseable {
         .filter(Objects::nonNull)
         .findFirst()
         .ifPresent(progress);
-    queriesSoFar += tally.queries.answered();
-    return new Measurement(step.queriesPerSecond(), seconds, complete, tally);
+    queriesSoFar += tally.queries.answered() / clients.share();
+    return new Measurement(offered, seconds, complete, tally);
   }
 
   private Iterator<Operation> operations(Step step, int client) {
     if (step.mode() == Mode.LOAD) {
       return IntStream.range(0, traffic.writableKeys())
-          .filter(
-              key -> share.writes(key) && key / share.generators() % loadClients.size() == client)
+          .filter(key -> share.writes(key) && key / share.generators() % clients.total() == client)
           .filter(key -> traffic.loadedBytes(key) > 0 && check.floor(key) == 0)
           .<Operation>mapToObj(key -> new Change(0, Kind.PUT, key, traffic.loadedBytes(key)))
           .iterator();
+    } else if (step.mode() == Mode.SWEEP) {
+      return IntStream.iterate(
+              traffic.writableKeys() + client * SWEEP_KEYS,
+              key -> key < traffic.keys(),
+              key -> key + clients.total() * SWEEP_KEYS)
+          .<Operation>mapToObj(key ->
+              new Read(
+                  0,
+                  IntStream.range(key, Math.min(traffic.keys(), key + SWEEP_KEYS)).toArray(),
+                  false))
+          .iterator();
+    } else if (step.mode() == Mode.SPELL) {
+      return traffic.inSpell(client, step.queriesPerSecond());
     }
-    return traffic.operations(client, step.queriesPerSecond(), queriesSoFar);
+    Iterator<Operation> steady =
+        traffic.operations(client, step.queriesPerSecond(), queriesSoFar, step.fromSecond());
+    Bursts bursts = step.bursts();
+    return bursts == null ? steady : bursts.hurry(steady, step.fromSecond());
   }
 
   private Predicate<Read> watched(Step step) {
@@ -150,7 +192,7 @@ public final class Generator implements AutoCloseable {
         if (step.mode() == Mode.TRIAL && hopeless(step, sum(pacers, false))) {
           return false;
         }
-        if (reviews % REVIEWS_PER_PROGRESS_LINE == 0) {
+        if (clients.process() == 0 && reviews % REVIEWS_PER_PROGRESS_LINE == 0) {
           progress.accept(describe(step, elapsedNanos / 1e9, sum(pacers, false)));
         }
       }
@@ -158,14 +200,16 @@ public final class Generator implements AutoCloseable {
     return true;
   }
 
-  private static boolean hopeless(Step step, Tally tally) {
+  private boolean hopeless(Step step, Tally tally) {
     return tally.queries.failed() + tally.writes.failed() > 0
         || tally.queries.slowerThan(Measurement.QUERY_P99_LIMIT_MILLIS)
-            > step.queriesPerSecond() * step.seconds() / 100;
+            > step.queriesPerSecond() * clients.share() * step.seconds() / 100;
   }
 
   private static String describe(Step step, double seconds, Tally tally) {
-    if (step.mode() == Mode.LOAD) {
+    if (step.mode() == Mode.SWEEP) {
+      return "%s: %,d keys after %.0f s".formatted(step.label(), tally.get(Count.READS), seconds);
+    } else if (step.mode() == Mode.LOAD) {
       return "%s: %,d keys after %.0f s".formatted(step.label(), tally.writes.answered(), seconds);
     }
     return "%s: %.0f of %.0f s, %,d queries, %d stale, %d errors"
@@ -194,9 +238,7 @@ public final class Generator implements AutoCloseable {
   private Map<Count, Long> totals() {
     Map<Count, Long> totals = new EnumMap<>(Count.class);
     totals.putAll(driver.totals());
-    totals.put(
-        Count.CLIENT_CPU_NANOS,
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+    totals.putAll(OwnUsage.totals());
     return totals;
   }
 

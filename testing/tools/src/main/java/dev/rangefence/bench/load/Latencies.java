@@ -38,7 +38,7 @@ public final class Latencies {
     failed += count;
   }
 
-  void add(Latencies other) {
+  public void add(Latencies other) {
     micros.add(other.micros);
     failed += other.failed;
   }

@@ -24,6 +24,12 @@ public record Measurement(double offeredPerSecond, double seconds, boolean compl
         && tally.writes.slowerThan(WRITE_P99_LIMIT_MILLIS) <= tally.writes.answered() / 100;
   }
 
+  /** This and a later step at the same load, as one. */
+  public Measurement then(Measurement later) {
+    Measurement both = plus(later);
+    return new Measurement(offeredPerSecond, seconds + later.seconds, both.complete, both.tally);
+  }
+
   /** This and another generator's part of the same step, as one. */
   public Measurement plus(Measurement other) {
     var sum = new Tally();

@@ -36,8 +36,10 @@ public final class Pacer {
   private final boolean openLoop;
   private final int maxBatch;
   private final int window;
+  private final @Nullable LoadingWindow loading;
   private final long stepNanos;
   private final Tally tally = new Tally();
+  private final Seconds.Batch bySecond;
   private final AtomicInteger arrivedCallers = new AtomicInteger();
 
   private @Nullable Operation next;
@@ -58,8 +60,12 @@ public final class Pacer {
       Iterator<Operation> operations,
       Predicate<Read> watched,
       Step step,
-      int maxBatch) {
+      int maxBatch,
+      @Nullable LoadingWindow loading,
+      Seconds seconds) {
+    bySecond = seconds.new Batch();
     this.maxBatch = maxBatch;
+    this.loading = loading;
     this.loadClient = loadClient;
     this.check = check;
     this.operations = operations;
@@ -99,6 +105,10 @@ public final class Pacer {
     }
     long now = System.nanoTime();
     for (; room > 0 && next != null && nextDueNanos - now <= 0; room--) {
+      if (!mayOpen()) {
+        loadClient.flush();
+        return FULL_WINDOW_NANOS;
+      }
       count(next);
       send(next, nextDueNanos, now);
       advance();
@@ -134,13 +144,26 @@ public final class Pacer {
     }
   }
 
+  private boolean mayOpen() {
+    return loading == null || loading.tryOpen();
+  }
+
+  void settleWrite(long nanos) {
+    if (loading != null) {
+      loading.settle(nanos);
+    }
+    synchronized (tally) {
+      record(tally.writes, nanos);
+    }
+  }
+
   private record Due(Operation operation, long nanos) {}
 
   private synchronized @Nullable Due take() {
     if (next == null || stopped) {
       done = true;
       return null;
-    } else if (unsettled() >= window) {
+    } else if (unsettled() >= window || !mayOpen()) {
       return null;
     }
     Due due = new Due(next, nextDueNanos);
@@ -203,6 +226,12 @@ public final class Pacer {
     }
   }
 
+  /** The caller holds the tally's lock. */
+  void recordQuery(long dueNanos, long nanos) {
+    record(tally.queries, nanos);
+    bySecond.add(dueNanos - (endNanos - stepNanos), nanos);
+  }
+
   Tally tally() {
     return tally;
   }
@@ -241,6 +270,7 @@ public final class Pacer {
     synchronized (tally) {
       total.add(tally);
       if (timeOut) {
+        bySecond.flush();
         total.queries.fail(sentQueries - settled(tally.queries));
         total.writes.fail(sentWrites - settled(tally.writes));
         total.watched.fail(sentWatched - settled(tally.watched));

@@ -1,5 +1,6 @@
 package dev.rangefence.bench.load;
 
+import dev.rangefence.core.time.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,7 +29,7 @@ public final class PreciseSleep {
     }
   }
 
-  /** Starts threads that share the pacer's operations, for a client whose reads wait. */
+  /** Starts threads that share the pacer's operations. */
   public static void drive(Pacer pacer, int callers) {
     for (int caller = 0; caller < callers; caller++) {
       Thread.ofPlatform()
@@ -38,6 +39,22 @@ public final class PreciseSleep {
             enable();
             pacer.serve(callers);
           });
+    }
+  }
+
+  /** Takes the pacer's turns on a loop. */
+  public static void driveOn(Loop loop, Pacer pacer) {
+    loop.execute(() -> {
+      enable();
+      takeTurn(loop, pacer);
+    });
+  }
+
+  /** Always by a timer, even when more is due at once, so that the loop reads replies between. */
+  private static void takeTurn(Loop loop, Pacer pacer) {
+    long nanos = pacer.turn();
+    if (nanos != Pacer.DONE) {
+      loop.schedule(nanos, () -> takeTurn(loop, pacer));
     }
   }
 

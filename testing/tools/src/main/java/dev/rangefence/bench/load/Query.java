@@ -14,6 +14,7 @@ public final class Query {
   private final FreshnessCheck check;
   private final int[] keys;
   private final long[] floors;
+  private final int[] writes;
   private final long dueNanos;
   private final boolean watched;
 
@@ -22,6 +23,7 @@ public final class Query {
   private int evicted;
   private int stale;
   private int wrong;
+  private boolean torn;
   private long bytes;
 
   Query(Pacer pacer, FreshnessCheck check, int[] keys, long dueNanos, boolean watched) {
@@ -31,6 +33,7 @@ public final class Query {
     this.dueNanos = dueNanos;
     this.watched = watched;
     floors = new long[keys.length];
+    writes = new int[keys.length];
     for (int i = 0; i < keys.length; i++) {
       floors[i] = check.floor(keys[i]);
     }
@@ -55,7 +58,9 @@ public final class Query {
 
   public void found(int index, ByteBuffer value, long version) {
     bytes += value.remaining();
-    count(check.found(keys[index], floors[index], value, version));
+    Verdict verdict = check.found(keys[index], floors[index], value, version);
+    count(verdict);
+    writes[index] = verdict == Verdict.FRESH ? check.writeOf(value) : 0;
   }
 
   public void missing(int index) {
@@ -78,11 +83,6 @@ public final class Query {
     return value;
   }
 
-  /** An answer was taken back, and another follows. Both are checked. */
-  public void withdrawn() {
-    answers--;
-  }
-
   private void count(Verdict verdict) {
     answers++;
     if (verdict == Verdict.STALE) {
@@ -94,6 +94,7 @@ public final class Query {
 
   public void done() {
     wrong += Math.abs(keys.length - answers);
+    torn = check.torn(keys, writes);
     settle(System.nanoTime() - dueNanos);
   }
 
@@ -105,7 +106,7 @@ public final class Query {
   private void settle(long nanos) {
     Tally tally = pacer.tally();
     synchronized (tally) {
-      Pacer.record(tally.queries, nanos);
+      pacer.recordQuery(dueNanos, nanos);
       if (watched) {
         Pacer.record(tally.watched, nanos);
       }
@@ -115,6 +116,7 @@ public final class Query {
       tally.add(Count.READ_BYTES, bytes);
       tally.add(Count.STALE_READS, stale);
       tally.add(Count.WRONG_READS, wrong);
+      tally.add(Count.TORN_QUERIES, torn ? 1 : 0);
     }
   }
 }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * What happened during one step, in a form that adds up over clients and over machines. Threads
@@ -18,6 +20,9 @@ public final class Tally {
   /** Queries for the hot key or, if the step names a victim, those that avoid its ranges. */
   @JsonProperty public final Latencies watched = new Latencies();
 
+  /** The queries again, by the second in which they were due. */
+  @JsonProperty private final SortedMap<Integer, Latencies> seconds = new TreeMap<>();
+
   private final long[] counts = new long[Count.values().length];
 
   @JsonCreator
@@ -26,9 +31,11 @@ public final class Tally {
       @JsonProperty("writes") Latencies writes,
       @JsonProperty("moves") Latencies moves,
       @JsonProperty("watched") Latencies watched,
+      @JsonProperty("seconds") Map<Integer, Latencies> seconds,
       @JsonProperty("counts") Map<Count, Long> counts) {
     var tally = new Tally();
     tally.add(queries, writes, moves, watched, counts);
+    tally.addSeconds(seconds);
     return tally;
   }
 
@@ -42,6 +49,18 @@ public final class Tally {
 
   public void add(Tally other) {
     add(other.queries, other.writes, other.moves, other.watched, other.counts());
+    addSeconds(other.seconds);
+  }
+
+  void addSeconds(Map<Integer, Latencies> more) {
+    more.forEach((second, some) -> seconds.computeIfAbsent(second, _ -> new Latencies()).add(some));
+  }
+
+  /** The query p99 of the second in which it was highest. Queries that never ended are in none. */
+  public double worstSecondMillis() {
+    return seconds.values().stream()
+        .mapToDouble(second -> second.millisAt(99))
+        .reduce(queries.millisAt(99), Math::max);
   }
 
   private void add(

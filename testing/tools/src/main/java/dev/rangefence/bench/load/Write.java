@@ -39,30 +39,23 @@ public final class Write {
 
   public void committed() {
     check.acknowledged(key(), number, deletes());
-    settle(System.nanoTime() - dueNanos);
+    pacer.settleWrite(System.nanoTime() - dueNanos);
   }
 
   /** Another write came first. That is an answer, not a failure. */
   public void conflicted() {
     check.refused(key(), number, deletes());
-    settle(System.nanoTime() - dueNanos);
+    pacer.settleWrite(System.nanoTime() - dueNanos);
   }
 
   public void refused(Object reason) {
     check.refused(key(), number, deletes());
     pacer.explain("a write was refused: " + reason);
-    settle(Long.MAX_VALUE);
+    pacer.settleWrite(Long.MAX_VALUE);
   }
 
   public void unknown(Object reason) {
     pacer.explain("a write's outcome is unknown: " + reason);
-    settle(Long.MAX_VALUE);
-  }
-
-  private void settle(long nanos) {
-    Tally tally = pacer.tally();
-    synchronized (tally) {
-      Pacer.record(tally.writes, nanos);
-    }
+    pacer.settleWrite(Long.MAX_VALUE);
   }
 }

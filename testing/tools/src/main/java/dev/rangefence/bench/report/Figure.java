@@ -5,6 +5,7 @@ import static dev.rangefence.bench.load.Count.CACHE_HITS;
 import static dev.rangefence.bench.load.Count.CACHE_READS;
 import static dev.rangefence.bench.load.Count.CLIENT_CPU_NANOS;
 import static dev.rangefence.bench.load.Count.CLIENT_QUERIES;
+import static dev.rangefence.bench.load.Count.CLIENT_WIRE_BYTES;
 import static dev.rangefence.bench.load.Count.CONTROLLER_CPU_NANOS;
 import static dev.rangefence.bench.load.Count.READS;
 import static dev.rangefence.bench.load.Count.READS_LOCAL;
@@ -19,8 +20,10 @@ import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Measurement;
 import dev.rangefence.bench.load.Tally;
 import dev.rangefence.bench.report.RunResult.Faulted;
+import dev.rangefence.bench.report.RunResult.Phase;
 import dev.rangefence.client.Delay;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
@@ -41,15 +44,24 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
               "Answers",
               List.of(
                   new Figure("stale_reads", "stale reads", RunResult::staleReads),
+                  new Figure("torn_queries", "queries not of one instant", RunResult::tornQueries),
                   new Figure("errors", "errors", RunResult::errors),
                   new Figure(
                       "set_up_errors",
                       "of those, in loading and warm-up",
-                      RunResult::setUpFailures))),
+                      RunResult::setUpFailures),
+                  new Figure(
+                      "loading_write_p99_ms",
+                      "write p99 in loading, ms",
+                      run -> run.loading().millisAt(99)))),
           new Group(
               "At the highest load",
               List.of(
                   highest("queries_per_core_second", "queries/s per core", Figure::perCore),
+                  highest(
+                      "queries_per_core_second_in_all",
+                      "  with storage and controllers",
+                      step -> perCore(step, STORAGE_CPU_NANOS, CONTROLLER_CPU_NANOS)),
                   highest("queries_per_second", "queries/s", Measurement::answeredPerSecond),
                   highest("sustained", "sustained (1 is yes)", step -> step.sustained() ? 1 : 0),
                   highest(
@@ -68,6 +80,30 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                       "bytes_per_second",
                       "bytes/s read",
                       step -> step.tally().get(READ_BYTES) / step.seconds()),
+                  highest(
+                      "client_wire_bytes_per_query",
+                      "clients' bytes on the wire a query",
+                      step -> perQuery(step, CLIENT_WIRE_BYTES)),
+                  highest(
+                      "travelling_keys_per_query",
+                      "keys that travel a query",
+                      step -> perQuery(step, READS) - perQuery(step, READS_LOCAL)),
+                  highest(
+                      "client_messages_per_query",
+                      "clients' messages a query",
+                      step -> perQuery(step, Count.CLIENT_PACKETS_SENT)),
+                  highest(
+                      "client_wake_ups_per_query",
+                      "clients' wake-ups a query",
+                      step -> perQuery(step, Count.CLIENT_WAKE_UPS)),
+                  highest(
+                      "client_micros_per_query",
+                      "client CPU a query, us",
+                      step -> perQuery(step, CLIENT_CPU_NANOS) / 1e3),
+                  highest(
+                      "server_micros_per_query",
+                      "cache or server CPU a query, us",
+                      step -> used(step, CACHE_CPU_NANOS) / 1e3 / step.tally().queries.answered()),
                   highest("client_cores", "client cores", step -> cores(step, CLIENT_CPU_NANOS)),
                   highest(
                       "cache_cores", "cache or server cores", step -> cores(step, CACHE_CPU_NANOS)),
@@ -127,6 +163,10 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                   timed("query_p99_ms", "query p99, ms", tally -> tally.queries.millisAt(99)),
                   timed("query_p999_ms", "query p99.9, ms", tally -> tally.queries.millisAt(99.9)),
                   timed(
+                      "worst_second_query_p99_ms",
+                      "worst second's query p99, ms",
+                      Tally::worstSecondMillis),
+                  timed(
                       "hot_key_read_p99_ms",
                       "hot key's read p99, ms",
                       tally -> tally.watched.millisAt(99)),
@@ -157,7 +197,15 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                   new Figure(
                       "common_load_queries_per_core_second",
                       "queries/s per core",
-                      run -> perCore(run.timed())))),
+                      run -> perCore(run.timed())),
+                  timed(
+                      "steal_percent",
+                      "time that the host stole, %",
+                      tally ->
+                          100.0
+                              * tally.get(Count.STOLEN_TICKS)
+                              / some(tally.get(Count.MACHINE_TICKS))))),
+          new Group("In the other phases", phases()),
           new Group("Slow queries at the common load", slowQueries()),
           new Group(
               "Through the fault",
@@ -195,6 +243,18 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                       "failed writes",
                       steps -> steps.after().tally().writes.failed()))));
 
+  static Figure named(String name) {
+    return GROUPS.stream()
+        .flatMap(group -> group.figures().stream())
+        .filter(figure -> figure.name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  double of(RunResult run) {
+    return formula.applyAsDouble(run);
+  }
+
   /** This figure in each of the runs that it applies to, lowest first. */
   double[] sorted(List<RunResult> runs) {
     return runs.stream()
@@ -206,6 +266,71 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
 
   static double median(double[] sorted) {
     return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+  }
+
+  private static List<Figure> phases() {
+    List<Figure> figures = new ArrayList<>();
+    for (Phase phase : Phase.values()) {
+      String name = phase.name().toLowerCase(Locale.ROOT);
+      String label = name.replace('_', ' ');
+      figures.add(
+          in(
+              phase,
+              name + "_query_p99_ms",
+              label + ": query p99, ms",
+              step -> step.tally().queries.millisAt(99)));
+      figures.add(
+          in(
+              phase,
+              name + "_query_p50_ms",
+              "  query p50, ms",
+              step -> step.tally().queries.millisAt(50)));
+      figures.add(
+          in(
+              phase,
+              name + "_write_p99_ms",
+              "  write p99, ms",
+              step -> step.tally().writes.millisAt(99)));
+      figures.add(
+          in(
+              phase,
+              name + "_second_round_share",
+              "  share with a second round",
+              step -> secondRoundShare(step.tally())));
+      figures.add(
+          in(phase, name + "_queries_per_core_second", "  queries/s per core", Figure::perCore));
+      figures.add(in(phase, name + "_errors", "  errors", step -> step.tally().errors()));
+    }
+    figures.add(
+        new Figure(
+            "cpu_times_floor",
+            "CPU as a multiple of the floor's",
+            run -> in(Phase.FLOOR, "", "", Figure::perCore).of(run) / perCore(run.timed())));
+    figures.add(
+        in(
+            Phase.COLD_START,
+            "cold_start_ready_ms",
+            "a new client is ready after, ms",
+            step ->
+                step.tally().get(Count.CONNECT_NANOS)
+                    / 1e6
+                    / (step.seconds() / RunResult.COLD_START_SECONDS)));
+    return figures;
+  }
+
+  private static Figure in(
+      Phase phase, String name, String label, ToDoubleFunction<Measurement> formula) {
+    return new Figure(
+        name,
+        label,
+        run -> {
+          Measurement step = run.phases().get(phase);
+          return step == null ? Double.NaN : formula.applyAsDouble(step);
+        });
+  }
+
+  private static double perQuery(Measurement step, Count count) {
+    return step.tally().get(count) / some(step.tally().queries.answered());
   }
 
   private static List<Figure> slowQueries() {
@@ -252,10 +377,12 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
     return tally.get(SECOND_ROUNDS) / some(tally.get(CLIENT_QUERIES));
   }
 
-  private static double perCore(Measurement step) {
+  private static double perCore(Measurement step, Count... others) {
     Tally tally = step.tally();
     boolean serversSeen = tally.get(CACHE_CPU_NANOS) + tally.get(CONTROLLER_CPU_NANOS) > 0;
-    double cpuSeconds = (tally.get(CLIENT_CPU_NANOS) + tally.get(CACHE_CPU_NANOS)) / 1e9;
+    long otherNanos = Arrays.stream(others).mapToLong(tally::get).sum();
+    double cpuSeconds =
+        (tally.get(CLIENT_CPU_NANOS) + tally.get(CACHE_CPU_NANOS) + otherNanos) / 1e9;
     return serversSeen ? tally.queries.answered() / cpuSeconds : Double.NaN;
   }
 

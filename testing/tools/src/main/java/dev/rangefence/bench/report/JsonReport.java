@@ -43,7 +43,7 @@ public final class JsonReport {
   }
 
   /** JSON has no infinity, so the largest double stands for it, and still compares as slowest. */
-  private static void put(ObjectNode node, String name, double value) {
+  static void put(ObjectNode node, String name, double value) {
     if (Double.isInfinite(value)) {
       node.put(name, Double.MAX_VALUE);
     } else if (value == Math.rint(value)) {

@@ -35,7 +35,7 @@ public final class TextReport {
     return title + "\n" + align(rows, systems.size() + 1) + Plot.of(systems);
   }
 
-  private static List<String> row(String label, List<String> cells) {
+  static List<String> row(String label, List<String> cells) {
     List<String> row = new ArrayList<>(List.of(label));
     row.addAll(cells);
     return row;
@@ -62,7 +62,7 @@ public final class TextReport {
         + List.of("", "k", "M", "G").get(thousands);
   }
 
-  private static String align(List<List<String>> rows, int columns) {
+  static String align(List<List<String>> rows, int columns) {
     int[] widths = new int[columns];
     for (List<String> row : rows) {
       for (int column = 0; column < row.size(); column++) {

@@ -1,5 +1,6 @@
 package dev.rangefence.bench.storage;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.bench.deploy.Usage;
 import dev.rangefence.bench.load.Latencies;
 import dev.rangefence.cluster.ClusterException;
@@ -22,10 +23,12 @@ import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +38,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -45,13 +49,33 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "storage",
     description =
-        "Measures storage alone: commit times, CPU for each write, disk use and recovery.",
+        "Measures storage alone: commit times, CPU for each write, disk use and recovery. Each"
+            + " round is followed by one of the floor, a bare replicated commit in C, which needs"
+            + " cc.",
     showDefaultValues = true,
     sortOptions = false)
 public final class StorageBenchCommand implements Callable<Integer> {
   private static final Duration WARM_UP = Duration.ofSeconds(10);
   private static final Duration PATIENCE = Duration.ofMinutes(30);
   private static final double MEGABYTE = 1e6;
+
+  /** Flushes that a round has caused are charged to it, and kept out of the floor's turn. */
+  private static final Duration SETTLING = Duration.ofSeconds(1);
+
+  private record Round(
+      WriteCost storage,
+      @Nullable WriteCost floor,
+      @Nullable WriteCost ratios,
+      double nodeDiskMegabytes) {}
+
+  private record Recovery(String event, double seconds, double slowestWriteMillis) {}
+
+  private record Report(
+      double fillWritesPerSecond, List<Round> rounds, List<Recovery> recoveries, int wrongReads) {}
+
+  private final List<Round> measured = new ArrayList<>();
+  private final List<Recovery> recoveries = new ArrayList<>();
+  private @Nullable CommitFloor floor;
 
   @Spec private CommandSpec spec;
 
@@ -67,8 +91,12 @@ public final class StorageBenchCommand implements Callable<Integer> {
   @Option(names = "--reads-per-second", description = "Reads beside them, as of cache misses.")
   private int readsPerSecond;
 
-  @Option(names = "--round", description = "The length of each measured round.")
-  private Duration round = Duration.ofSeconds(20);
+  @Option(
+      names = "--round",
+      paramLabel = "TIME",
+      defaultValue = "20s",
+      description = "The length of each measured round.")
+  private Duration round;
 
   @Option(names = "--rounds", description = "How many rounds to measure.")
   private int rounds = 3;
@@ -78,8 +106,14 @@ public final class StorageBenchCommand implements Callable<Integer> {
       description = "Then kill, wipe and add a node, under the same load.")
   private boolean recovery;
 
+  @Option(names = "--with-tls", description = "Encrypt storage's links. The floor's stay plain.")
+  private boolean tls;
+
+  @Option(names = "--json", description = "Print one JSON object, and the text on standard error.")
+  private boolean json;
+
   @Override
-  public Integer call() {
+  public Integer call() throws IOException, InterruptedException {
     if (keys < 2
         || writesPerSecond < 1
         || readsPerSecond < 0
@@ -91,11 +125,14 @@ public final class StorageBenchCommand implements Callable<Integer> {
     }
     ClusterSpec storageAlone =
         ClusterSpec.defaults().withCount(Role.CACHE, 0).withCount(Role.GATEWAY, 0);
-    try (LocalCluster cluster = LocalCluster.temporary(storageAlone);
+    try (LocalCluster cluster =
+            LocalCluster.temporary(tls ? storageAlone.withTls() : storageAlone);
         Loops loops = new Loops("load", 1)) {
       Loop loop = loops.next();
       Network network =
-          new NettyNetwork(new Identity(cluster.name(), "bench", Role.CACHE), Security.none());
+          new NettyNetwork(
+              new Identity(cluster.name(), "bench", Role.CACHE),
+              tls ? cluster.keyring().of(Role.CACHE).forNode(Role.CACHE) : Security.none());
       List<Address> controllers = cluster.addresses(Role.CONTROLLER);
       StorageAdmin admin = new StorageAdmin(network, loop, controllers);
       StoreLoad load =
@@ -112,7 +149,7 @@ public final class StorageBenchCommand implements Callable<Integer> {
           (double) keys * valueBytes / MEGABYTE, keys / fillSeconds);
       load.overwrite(writesPerSecond, WARM_UP).join();
       for (int i = 1; i <= rounds; i++) {
-        measure("round " + i, cluster, load);
+        measured.add(measure("round " + i, cluster, load));
       }
       if (recovery) {
         recover(cluster, admin, load);
@@ -122,29 +159,67 @@ public final class StorageBenchCommand implements Callable<Integer> {
       print(
           "read every key back at %,.0f reads/s: %d wrong",
           keys * 1e9 / (System.nanoTime() - start), wrong);
+      if (json) {
+        spec.commandLine()
+            .getOut()
+            .println(
+                new ObjectMapper()
+                    .writerWithDefaultPrettyPrinter()
+                    .writeValueAsString(
+                        new Report(keys / fillSeconds, measured, recoveries, wrong)));
+      }
       return wrong == 0 ? 0 : 1;
     }
   }
 
-  private void measure(String name, LocalCluster cluster, StoreLoad load) {
+  private Round measure(String name, LocalCluster cluster, StoreLoad load)
+      throws InterruptedException {
     List<Long> pids =
         cluster.nodes(Role.STORAGE).stream().map(node -> node.pid().orElseThrow()).toList();
     long cpuBefore = Usage.cpuNanos(pids);
     long writtenBefore = bytesWritten(pids);
     StoreLoad.Timings timings = load.overwrite(writesPerSecond, round).join();
-    double cpuMillis = (Usage.cpuNanos(pids) - cpuBefore) / 1e6 / timings.writes().answered();
+    Thread.sleep(SETTLING);
+    Latencies writes = timings.writes();
+    WriteCost cost =
+        new WriteCost(
+            (Usage.cpuNanos(pids) - cpuBefore) / 1e6 / writes.answered(),
+            writes.millisAt(50),
+            writes.millisAt(99),
+            (bytesWritten(pids) - writtenBefore) / 1e3 / writes.answered());
+    double diskMegabytes =
+        diskBytes(cluster.nodes(Role.STORAGE).getFirst().dataFolder()) / MEGABYTE;
     print(
         "%s: writes %s; installs %s; %.2f ms of CPU and %.0f KB to disk a write; %,.0f MB on one"
             + " node's disk",
         name,
         describe(timings.writes()),
         describe(timings.installs()),
-        cpuMillis,
-        (bytesWritten(pids) - writtenBefore) / 1e3 / timings.writes().answered(),
-        diskBytes(cluster.nodes(Role.STORAGE).getFirst().dataFolder()) / MEGABYTE);
+        cost.cpuMillis(),
+        cost.diskKilobytes(),
+        diskMegabytes);
     if (readsPerSecond > 0) {
       print("%s: reads %s", name, describe(timings.reads()));
     }
+    try {
+      WriteCost least = measureFloor(cluster);
+      WriteCost ratios = cost.dividedBy(least);
+      print("%s: the floor: %s", name, least.describe());
+      print("%s: times the floor: %s", name, ratios.describeRatios());
+      return new Round(cost, least, ratios, diskMegabytes);
+    } catch (IOException e) {
+      print("%s: the floor cannot be measured: %s", name, String.valueOf(e.getMessage()));
+      return new Round(cost, null, null, diskMegabytes);
+    }
+  }
+
+  /** A tenth of storage's writes are deletes, so the floor's values are as large as the mean. */
+  private WriteCost measureFloor(LocalCluster cluster) throws IOException {
+    if (floor == null) {
+      floor = new CommitFloor(cluster.folder().resolve("floor"));
+    }
+    return floor.measure(
+        writesPerSecond, Math.max(1, valueBytes - valueBytes / StoreLoad.DELETE_EVERY), round);
   }
 
   private void recover(LocalCluster cluster, StorageAdmin admin, StoreLoad load) {
@@ -190,6 +265,7 @@ public final class StorageBenchCommand implements Callable<Integer> {
       Latencies writes = load.overwrite(writesPerSecond, Duration.ofSeconds(2)).join().writes();
       worstMillis = Math.max(worstMillis, writes.millisAt(100));
     }
+    recoveries.add(new Recovery(name, took.join(), worstMillis));
     print("%s: %.1f s; slowest write %,.0f ms", name, took.join(), worstMillis);
   }
 
@@ -253,7 +329,8 @@ public final class StorageBenchCommand implements Callable<Integer> {
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on this module's class path.
   private void print(String format, Object... values) {
-    spec.commandLine().getOut().println(String.format(Locale.ROOT, format, values));
-    spec.commandLine().getOut().flush();
+    PrintWriter out = json ? spec.commandLine().getErr() : spec.commandLine().getOut();
+    out.println(String.format(Locale.ROOT, format, values));
+    out.flush();
   }
 }

@@ -38,7 +38,7 @@ final class StoreLoad {
   private static final long INSTALL_GAP_NANOS = Duration.ofMillis(20).toNanos();
   private static final int NOISE_BYTES = 32 << 20;
   private static final int WINDOW = 128;
-  private static final int DELETE_EVERY = 10;
+  static final int DELETE_EVERY = 10;
 
   /** How long the operations of one run took. */
   record Timings(Latencies writes, Latencies installs, Latencies reads) {}

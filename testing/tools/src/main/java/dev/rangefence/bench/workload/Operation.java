@@ -6,6 +6,15 @@ import java.util.List;
 public sealed interface Operation {
   long gapNanos();
 
+  /** The same after another gap. */
+  default Operation after(long gapNanos) {
+    return switch (this) {
+      case Read read -> new Read(gapNanos, read.keys(), read.hotKey());
+      case Change change -> new Change(gapNanos, change.kind(), change.key(), change.bytes());
+      case Changes batch -> new Changes(gapNanos, batch.changes());
+    };
+  }
+
   /** A query for several keys at once. A key may occur twice, as it can in an application. */
   record Read(long gapNanos, int[] keys, boolean hotKey) implements Operation {}
 

@@ -8,8 +8,12 @@ import java.util.Iterator;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+import org.jspecify.annotations.Nullable;
 
-/** One client's operations: Poisson streams of queries, writes and hot-key traffic, merged. */
+/**
+ * One client's operations: Poisson streams of queries, writes, hot-key traffic and a surge's
+ * writes, merged.
+ */
 final class SyntheticClient implements Iterator<Operation> {
   private static final double CROWD_SWEEP_SHARE = 0.1;
   private static final double COMPARE_AND_SET_SHARE = 0.1;
@@ -28,13 +32,16 @@ final class SyntheticClient implements Iterator<Operation> {
   private final RejectionInversionZipfSampler ranks;
   private final long startMillis = System.currentTimeMillis();
 
-  // Running sums of the four streams' rates, in events a second over all clients.
+  // Running sums of the five streams' rates, in events a second over all clients.
   private final double upToQueries;
   private final double upToHotReads;
   private final double upToWrites;
   private final double upToHotWrites;
+  private final double upToSurgeWrites;
   private final double meanGapNanos;
 
+  private final @Nullable Surge surge;
+  private final int fromSecond;
   private final boolean crowd;
   private final int maxKeysPerQuery;
   private int swept;
@@ -47,13 +54,16 @@ final class SyntheticClient implements Iterator<Operation> {
       Share share,
       int clients,
       double queriesPerSecond,
+      int fromSecond,
       Queue<Integer> deleted) {
     this.traffic = traffic;
     this.workload = workload;
     this.share = share;
     this.deleted = deleted;
+    this.fromSecond = fromSecond;
+    surge = traffic.surge();
     crowd = workload.shape() == Workload.Shape.CROWD;
-    maxKeysPerQuery = crowd ? 3 : 15;
+    maxKeysPerQuery = workload.maxKeysPerQuery();
     swept = random.nextInt(workload.objects());
     ranks =
         new RejectionInversionZipfSampler(
@@ -74,7 +84,9 @@ final class SyntheticClient implements Iterator<Operation> {
     // Every generator draws the whole cluster's writes, and keeps those to its own keys.
     upToWrites = upToHotReads + writes * share.generators();
     upToHotWrites = upToWrites + (workload.hotKey() ? HOT_WRITES_PER_SECOND : 0);
-    meanGapNanos = 1e9 * clients / upToHotWrites;
+    upToSurgeWrites =
+        upToHotWrites + (surge == null ? 0 : surge.writesPerSecond(writes * share.generators()));
+    meanGapNanos = 1e9 * clients / upToSurgeWrites;
   }
 
   @Override
@@ -92,12 +104,19 @@ final class SyntheticClient implements Iterator<Operation> {
       elapsedNanos += (long) (random.nextExponential() * meanGapNanos);
       long gapNanos = elapsedNanos - previousNanos;
       long wallMillis = startMillis + elapsedNanos / 1_000_000;
-      double stream = random.nextDouble() * upToHotWrites;
+      double stream = random.nextDouble() * upToSurgeWrites;
       if (stream < upToQueries) {
         return query(gapNanos, wallMillis);
       }
       if (stream < upToHotReads) {
         return new Read(gapNanos, new int[] {traffic.hotKey()}, true);
+      }
+      if (surge != null && stream >= upToHotWrites) {
+        int index = surge.keyWritten(second(), random);
+        if (index != Surge.NONE && share.writes(traffic.surgeKey(index))) {
+          return change(gapNanos, Kind.PUT, traffic.surgeKey(index));
+        }
+        continue;
       }
       boolean hot = stream >= upToWrites;
       int key = hot ? traffic.hotKey() : traffic.keyWritten(ranks.sample(), wallMillis);
@@ -119,7 +138,17 @@ final class SyntheticClient implements Iterator<Operation> {
         keys[i] += traffic.writableKeys();
       }
     }
+    if (surge != null) {
+      int[] shared = surge.keysRead(second(), random);
+      for (int i = 0; i < Math.min(shared.length, keys.length); i++) {
+        keys[i] = traffic.surgeKey(shared[i]);
+      }
+    }
     return new Read(gapNanos, keys, false);
+  }
+
+  private double second() {
+    return fromSecond + elapsedNanos / 1e9;
   }
 
   /** Deleted keys come back first, so that the share of reads that find nothing holds steady. */

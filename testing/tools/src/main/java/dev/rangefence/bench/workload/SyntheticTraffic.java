@@ -10,10 +10,12 @@ import java.util.SplittableRandom;
 import org.apache.commons.statistics.distribution.ContinuousDistribution;
 import org.apache.commons.statistics.distribution.LogNormalDistribution;
 import org.apache.commons.statistics.distribution.LogUniformDistribution;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of a {@link Workload}: first its objects, then the hot key, then keys that are never
- * written. A rank maps to a key by an offset that moves with time, which is the hot set's drift.
+ * The keys of a {@link Workload}: first its objects, then the hot key, then those of its {@link
+ * Surge}, then keys that are never written. A rank maps to a key by an offset that moves with time,
+ * which is the hot set's drift.
  */
 public final class SyntheticTraffic implements Traffic {
   private static final double GOLDEN_RATIO = 0.6180339887498949;
@@ -27,6 +29,8 @@ public final class SyntheticTraffic implements Traffic {
   private final Share share;
   private final int clients;
   private final KeyNames names;
+  private final @Nullable Surge surge;
+  private final int writableKeys;
   private final int[] sizes = new int[SIZE_QUANTILES];
   private final double sizePhase;
   private final long writeOffset;
@@ -38,6 +42,13 @@ public final class SyntheticTraffic implements Traffic {
     this.share = share;
     this.clients = clients;
     names = new KeyNames(seed);
+    surge =
+        switch (workload.shape()) {
+          case FLASH -> new Flash(new Draws(seed));
+          case REVOKE -> new Revoke(new Draws(seed));
+          case RANKED, CROWD, TABLES, APP_SERVER, REST_OF_FLEET -> null;
+        };
+    writableKeys = workload.objects() + 1 + (surge == null ? 0 : surge.keys());
     ContinuousDistribution law = sizesOf(workload);
     for (int i = 0; i < SIZE_QUANTILES; i++) {
       sizes[i] = (int) Math.ceil(law.inverseCumulativeProbability((i + 0.5) / SIZE_QUANTILES));
@@ -69,7 +80,7 @@ public final class SyntheticTraffic implements Traffic {
 
   @Override
   public int writableKeys() {
-    return workload.objects() + 1;
+    return writableKeys;
   }
 
   /**
@@ -80,6 +91,8 @@ public final class SyntheticTraffic implements Traffic {
   public int loadedBytes(int key) {
     if (key == hotKey()) {
       return workload.meanBytes();
+    } else if (surge != null && key > hotKey()) {
+      return surge.bytes(key - surgeKey(0));
     }
     return sizes[(int) ((sizePhase + key * GOLDEN_RATIO) % 1 * SIZE_QUANTILES)];
   }
@@ -95,9 +108,18 @@ public final class SyntheticTraffic implements Traffic {
   }
 
   @Override
-  public Iterator<Operation> operations(int client, double queriesPerSecond, double queriesSoFar) {
+  public Iterator<Operation> operations(
+      int client, double queriesPerSecond, double queriesSoFar, int fromSecond) {
     return new SyntheticClient(
-        this, workload, share, clients, queriesPerSecond, deletedByClient.get(client));
+        this, workload, share, clients, queriesPerSecond, fromSecond, deletedByClient.get(client));
+  }
+
+  @Nullable Surge surge() {
+    return surge;
+  }
+
+  int surgeKey(int index) {
+    return hotKey() + 1 + index;
   }
 
   int hotKey() {

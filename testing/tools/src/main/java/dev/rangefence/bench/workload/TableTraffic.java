@@ -78,7 +78,8 @@ final class TableTraffic implements Traffic {
   }
 
   @Override
-  public Iterator<Operation> operations(int client, double queriesPerSecond, double queriesSoFar) {
+  public Iterator<Operation> operations(
+      int client, double queriesPerSecond, double queriesSoFar, int fromSecond) {
     return new Client(client, queriesPerSecond);
   }
 

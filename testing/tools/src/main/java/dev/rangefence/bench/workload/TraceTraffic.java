@@ -93,7 +93,8 @@ public final class TraceTraffic implements Traffic {
   }
 
   @Override
-  public Iterator<Operation> operations(int client, double offeredPerSecond, double queriesSoFar) {
+  public Iterator<Operation> operations(
+      int client, double offeredPerSecond, double queriesSoFar, int fromSecond) {
     double nanosPerTraceSecond = 1e9 * queriesPerSecond / offeredPerSecond;
     List<Event> events = eventsByClient.get(client);
     return new Iterator<>() {

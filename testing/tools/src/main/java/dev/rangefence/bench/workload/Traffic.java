@@ -1,6 +1,7 @@
 package dev.rangefence.bench.workload;
 
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** A run's keys, numbered from 0, and what each client does with them. */
 public interface Traffic {
@@ -21,12 +22,24 @@ public interface Traffic {
    * One client's endless operations, when all clients together offer this load.
    *
    * @param queriesSoFar how many queries earlier steps offered, from where a recording goes on
+   * @param fromSecond the time at which they begin, on the clock that surges keep to
    */
-  Iterator<Operation> operations(int client, double queriesPerSecond, double queriesSoFar);
+  Iterator<Operation> operations(
+      int client, double queriesPerSecond, double queriesSoFar, int fromSecond);
+
+  /** What a client does in a spell of writes to the most read keys, if this traffic has any. */
+  default Iterator<Operation> inSpell(int client, double queriesPerSecond) {
+    throw new UnsupportedOperationException("this traffic has no spell to order");
+  }
 
   /** Whether values are JSON, which compresses as metadata does, instead of random bytes. */
   default boolean hasJsonValues() {
     return false;
+  }
+
+  /** What every value of the key holds, whatever size a write names. Null if it is generated. */
+  default byte @Nullable [] content(int key) {
+    return null;
   }
 
   default long totalBytes() {

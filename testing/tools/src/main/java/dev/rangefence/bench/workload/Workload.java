@@ -38,10 +38,19 @@ public record Workload(
     /** 1 to 3 keys, drawn by rank or now and then by a sweep. Sizes are log-uniform. */
     CROWD,
     /** Some keys of one table under its tag, and some that many tables share. Values are JSON. */
-    TABLES
+    TABLES,
+    /** As {@link #RANKED}, with a {@link Flash}. */
+    FLASH,
+    /** As {@link #RANKED}, with the permission objects of {@link Revoke}. */
+    REVOKE,
+    /** The busy client of {@link FleetTraffic}. */
+    APP_SERVER,
+    /** The writes that it meets from the rest of its fleet. */
+    REST_OF_FLEET
   }
 
-  public static final String NAMES = "catalog, contended, permissions, hot-key, crowd, tables";
+  public static final String NAMES =
+      "catalog, contended, permissions, hot-key, crowd, tables, flash, revoke";
 
   /** The built-in workload of this name, if there is one. */
   public static Optional<Workload> named(String name) {
@@ -71,8 +80,36 @@ public record Workload(
           case "tables" ->
               new Workload(
                   Shape.TABLES, 200_000, 8_000, 1.0, 0.99, 0, 0.01, 0, true, 0, 1, false, 16);
+          case "flash" ->
+              new Workload(
+                  Shape.FLASH, 50_000, 20_000, 1.0, 0.99, 0.1, 0.01, 0, false, 0.05, 1, false, 320);
+          case "revoke" ->
+              new Workload(
+                  Shape.REVOKE,
+                  200_000,
+                  4_000,
+                  1.0,
+                  0.99,
+                  0.1,
+                  0.002,
+                  0,
+                  false,
+                  0.05,
+                  1,
+                  false,
+                  320);
           default -> null;
         });
+  }
+
+  /** One part of {@link FleetTraffic}, with the objects of the workload catalog. */
+  public static Workload ofFleet(Shape part, int objects) {
+    return new Workload(part, objects, 20_000, 1.0, 0.99, 0.1, 0.01, 0, false, 0, 1, false, 1);
+  }
+
+  /** A query has from one to this many keys. */
+  public int maxKeysPerQuery() {
+    return shape == Shape.CROWD ? 3 : 15;
   }
 
   private static Workload catalog(boolean writesFollowReads, boolean hotKey, int clients) {
@@ -90,6 +127,11 @@ public record Workload(
         1,
         hotKey,
         clients);
+  }
+
+  /** Whether it is meant for a cluster that is cut into as many ranges as a large fleet has. */
+  public boolean hasFleetsRanges() {
+    return shape == Shape.FLASH || shape == Shape.REVOKE || shape == Shape.APP_SERVER;
   }
 
   public Workload scaled(

@@ -1,23 +1,10 @@
 package dev.rangefence.verify.scenario;
 
-import dev.rangefence.cache.Cache;
-import dev.rangefence.cache.CacheSettings;
-import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cluster.BundledServer;
 import dev.rangefence.cluster.LocalCluster;
-import dev.rangefence.core.Address;
-import dev.rangefence.core.link.Network;
-import dev.rangefence.core.link.Role;
-import dev.rangefence.core.link.Server;
-import dev.rangefence.core.time.Loop;
-import dev.rangefence.net.Identity;
 import dev.rangefence.net.Loops;
-import dev.rangefence.net.NettyNetwork;
-import dev.rangefence.net.Security;
-import dev.rangefence.net.internal.NettyServer;
 import dev.rangefence.node.PortClaim;
-import dev.rangefence.store.Store;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -70,7 +57,15 @@ final class CacheServerBundle implements AutoCloseable {
     Loops cacheLoops = new Loops("cache", 2);
     List<Ownership> agents =
         IntStream.range(0, names.size())
-            .mapToObj(i -> start(cluster, names.get(i), firstPort + i, leaseLoops, cacheLoops))
+            .mapToObj(i ->
+                BundledServer.start(
+                    cluster,
+                    names.get(i),
+                    firstPort + i,
+                    4 << 20,
+                    network -> BackingStore.opener(cluster, network),
+                    leaseLoops,
+                    cacheLoops))
             .toList();
 
     AtomicLong least = new AtomicLong(Long.MAX_VALUE);
@@ -81,23 +76,5 @@ final class CacheServerBundle implements AutoCloseable {
       IO.println(least.getAndSet(Long.MAX_VALUE));
     }
     System.exit(0);
-  }
-
-  private static Ownership start(
-      LocalCluster cluster, String name, int port, Loops leaseLoops, Loops cacheLoops) {
-    Identity identity = new Identity(cluster.name(), name, Role.CACHE);
-    Address address = Address.loopback(port);
-    Network network = new NettyNetwork(identity, Security.none());
-    Server server =
-        NettyServer.bind(address, identity, network.affiliation(), Security.none(), cacheLoops);
-    Store.Opener stores = BackingStore.opener(cluster, network);
-    Loop loop = leaseLoops.next();
-    List<Address> controllers = cluster.addresses(Role.CONTROLLER);
-    Ownership agent =
-        new OwnerAgent(name, address, "", controllers, network, server, loop, stores.open(loop));
-    CacheSettings settings = CacheSettings.defaults().withLoops(1).withMemoryBytes(4 << 20);
-    List<Loop> loops = List.of(cacheLoops.next());
-    Cache.start(settings, agent, stores, loops, network, server, new CompositeMeterRegistry());
-    return agent;
   }
 }

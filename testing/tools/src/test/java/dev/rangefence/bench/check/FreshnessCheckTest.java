@@ -9,7 +9,9 @@ import dev.rangefence.bench.workload.Share;
 import dev.rangefence.bench.workload.SyntheticTraffic;
 import dev.rangefence.bench.workload.Traffic;
 import dev.rangefence.bench.workload.Workload;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class FreshnessCheckTest {
@@ -18,7 +20,10 @@ class FreshnessCheckTest {
 
   private final Traffic traffic =
       new SyntheticTraffic(Workload.named("catalog").orElseThrow(), 1, 1, Share.ALL);
-  private final FreshnessCheck ledger = new FreshnessCheck(traffic, Share.ALL);
+  private final Path file = Ledger.newFile();
+  private final FreshnessCheck ledger = new FreshnessCheck(traffic, Share.ALL, file);
+
+  FreshnessCheckTest() throws IOException {}
 
   private record Put(int number, byte[] value) {}
 
@@ -49,6 +54,31 @@ class FreshnessCheckTest {
     assertThat(ledger.found(KEY, earlyFloor, ByteBuffer.wrap(first.value()), 0)).isEqualTo(FRESH);
     assertThat(readNow(first)).isEqualTo(STALE);
     assertThat(readNow(second)).isEqualTo(FRESH);
+  }
+
+  @Test
+  void aQueryIsTornOnlyIfOneValueWasReplacedBeforeTheWriteOfAnotherBegan() {
+    int[] keys = {KEY, KEY + 1};
+    Put old = commit(begin());
+    Put replacement = begin();
+    int overlapping = ledger.begin(KEY + 1, false);
+    commit(replacement);
+    int later = ledger.begin(KEY + 1, false);
+
+    assertThat(ledger.torn(keys, new int[] {old.number(), later})).isTrue();
+    assertThat(ledger.torn(keys, new int[] {old.number(), overlapping})).isFalse();
+    assertThat(ledger.torn(keys, new int[] {replacement.number(), later})).isFalse();
+    assertThat(ledger.torn(keys, new int[] {0, later})).isFalse();
+  }
+
+  @Test
+  void aValueOfUnknownOutcomeTearsNoQuery() {
+    Put doubtful = begin();
+    commit(begin());
+    int later = ledger.begin(KEY + 1, false);
+
+    assertThat(ledger.torn(new int[] {KEY, KEY + 1}, new int[] {doubtful.number(), later}))
+        .isFalse();
   }
 
   @Test
@@ -99,8 +129,19 @@ class FreshnessCheckTest {
   }
 
   @Test
-  void anotherGeneratorsKeyMayNeverGoBackToALowerVersion() {
-    var reader = new FreshnessCheck(traffic, new Share(1, 2));
+  void aProcessWithTheSameLedgerKnowsThisOnesWrites() {
+    var reader = new FreshnessCheck(traffic, Share.ALL, file);
+    var first = ByteBuffer.wrap(commit(begin()).value());
+    assertThat(reader.found(KEY, reader.floor(KEY), first, 0)).isEqualTo(FRESH);
+
+    commit(begin());
+
+    assertThat(reader.found(KEY, reader.floor(KEY), first, 0)).isEqualTo(STALE);
+  }
+
+  @Test
+  void anotherGeneratorsKeyMayNeverGoBackToALowerVersion() throws IOException {
+    var reader = new FreshnessCheck(traffic, new Share(1, 2), Ledger.newFile());
     var value = ByteBuffer.wrap(begin().value());
 
     assertThat(reader.found(KEY, reader.floor(KEY), value, 7)).isEqualTo(FRESH);

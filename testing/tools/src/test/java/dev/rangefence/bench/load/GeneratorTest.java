@@ -2,6 +2,7 @@ package dev.rangefence.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.bench.check.Ledger;
 import dev.rangefence.bench.load.Step.Mode;
 import dev.rangefence.bench.workload.Share;
 import dev.rangefence.bench.workload.SyntheticTraffic;
@@ -65,7 +66,8 @@ class GeneratorTest {
             MapSession::new,
             new SyntheticTraffic(workload, 1, 4, Share.ALL),
             Share.ALL,
-            4,
+            Clients.all(4),
+            Ledger.newFile(),
             _ -> {});
     generator.run(new Step("load", Mode.LOAD, 0, 60));
     return generator;
@@ -96,6 +98,23 @@ class GeneratorTest {
       assertThat(pooled.get(Count.READS)).isPositive();
       assertThat(pooled.get(Count.STALE_READS) + pooled.get(Count.WRONG_READS)).isZero();
     }
+  }
+
+  @Test
+  void theWorstSecondShowsWhatTheWholeStepHides() {
+    Seconds seconds = new Seconds(250);
+    Seconds.Batch batch = seconds.new Batch();
+    Tally tally = new Tally();
+    for (long millis = 0; millis < 60_000; millis++) {
+      long tookNanos = millis / 100 == 314 ? 80_000_000 : 1_000_000;
+      batch.add(millis * 1_000_000, tookNanos);
+      tally.queries.record(tookNanos);
+    }
+    batch.flush();
+    seconds.addTo(tally);
+
+    assertThat(tally.queries.millisAt(99)).isBetween(0.99, 1.01);
+    assertThat(tally.worstSecondMillis()).isBetween(79.0, 81.0);
   }
 
   @Test

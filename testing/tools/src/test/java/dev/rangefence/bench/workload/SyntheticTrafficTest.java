@@ -1,5 +1,10 @@
 package dev.rangefence.bench.workload;
 
+import static java.util.stream.Collectors.averagingInt;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -7,7 +12,14 @@ import dev.rangefence.bench.workload.Operation.Change;
 import dev.rangefence.bench.workload.Operation.Read;
 import dev.rangefence.core.Key;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +31,7 @@ class SyntheticTrafficTest {
   }
 
   private static List<Operation> sample(Traffic traffic, double queriesPerSecond) {
-    return Stream.generate(traffic.operations(0, queriesPerSecond, 0)::next)
+    return Stream.generate(traffic.operations(0, queriesPerSecond, 0, 0)::next)
         .limit(300_000)
         .toList();
   }
@@ -115,6 +127,78 @@ class SyntheticTrafficTest {
         .allMatch(read ->
             tags(traffic, Arrays.stream(read.keys()).limit(2)) == 1
                 && tags(traffic, Arrays.stream(read.keys())) >= 2);
+  }
+
+  /** The operations by the tenth of a second in which they are due. */
+  private static Collection<List<Operation>> tenths(List<Operation> operations) {
+    AtomicLong nanos = new AtomicLong();
+    return operations.stream()
+        .collect(
+            groupingBy(
+                operation -> nanos.addAndGet(operation.gapNanos()) / 100_000_000,
+                TreeMap::new,
+                toList()))
+        .values();
+  }
+
+  private static int mostRead(List<Operation> operations) {
+    Map<Integer, Long> reads =
+        only(Read.class, operations).stream()
+            .flatMap(read -> Arrays.stream(read.keys()).boxed())
+            .collect(groupingBy(key -> key, counting()));
+    return Collections.max(reads.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  @Test
+  void inAFlashANewKeyOfAnySizeIsTheHottestAboutEverySecondAndSomeAreRewritten() {
+    SyntheticTraffic traffic = traffic("flash", Share.ALL);
+    List<Operation> operations = sample(traffic, 5000);
+    List<Integer> hottest =
+        tenths(operations).stream()
+            .map(SyntheticTrafficTest::mostRead)
+            .filter(key -> key > traffic.hotKey())
+            .distinct()
+            .toList();
+    Set<Integer> written =
+        only(Change.class, operations).stream().map(Change::key).collect(toSet());
+
+    assertThat(hottest.size() / seconds(operations)).isBetween(0.65, 1.5);
+    var sizes = hottest.stream().mapToInt(traffic::loadedBytes).summaryStatistics();
+    assertThat(sizes.getMin()).isBetween(1_000, 3_000);
+    assertThat(sizes.getMax()).isBetween(70_000, 200_000);
+    assertThat(hottest).anyMatch(written::contains).anyMatch(key -> !written.contains(key));
+  }
+
+  @Test
+  void everyQueryReadsPermissionsThatAreRewrittenOnlyInSpells() {
+    SyntheticTraffic traffic = traffic("revoke", Share.ALL);
+    List<Operation> operations = sample(traffic, 10_000);
+    Map<Boolean, Double> writesByWhetherInASpell =
+        tenths(operations).stream()
+            .map(tenth -> only(Change.class, tenth))
+            .collect(
+                groupingBy(
+                    writes -> writes.stream().anyMatch(write -> write.key() > traffic.hotKey()),
+                    averagingInt(List::size)));
+
+    assertThat(only(Read.class, operations))
+        .allMatch(
+            read -> read.keys()[0] > traffic.hotKey() && read.keys()[0] < traffic.writableKeys());
+    assertThat(writesByWhetherInASpell.get(true) / writesByWhetherInASpell.get(false))
+        .isBetween(2.5, 6.5);
+  }
+
+  @Test
+  void aBurstMultipliesTheLoadForASecondOrTwoInTen() {
+    Iterator<Operation> steady =
+        Stream.<Operation>generate(() -> new Read(1_000_000, new int[1], false)).iterator();
+    List<Operation> operations =
+        Stream.generate(new Bursts(7).hurry(steady, 250)::next).limit(150_000).toList();
+    List<Integer> counts = tenths(operations).stream().limit(1000).map(List::size).toList();
+
+    assertThat(counts).allMatch(count -> count >= 99 && count <= 301);
+    assertThat(counts.stream().filter(count -> count >= 199).count()).isBetween(90L, 200L);
+    assertThat(counts.stream().filter(count -> count <= 101).count()).isGreaterThan(780);
   }
 
   private static long tags(Traffic traffic, IntStream keys) {

@@ -48,7 +48,7 @@ class TraceTrafficTest {
     assertThat(new String(trace.name(1), UTF_8)).endsWith(":b");
     assertThat(List.of(trace.loadedBytes(0), trace.loadedBytes(1), trace.loadedBytes(2)))
         .containsExactly(300, 300, 0);
-    assertThat(trace.operations(1, 2 / 3.0, 0).next())
+    assertThat(trace.operations(1, 2 / 3.0, 0, 0).next())
         .isEqualTo(new Change(1_000_000_000, Kind.PUT, 0, 50));
   }
 
@@ -57,7 +57,9 @@ class TraceTrafficTest {
     TraceTraffic trace = trace("0\tweb\tget\ta\t1\n1\tweb\tget\tb\t1\n");
 
     assertThat(
-            Stream.generate(trace.operations(0, 1000, 0)::next).limit(4).map(Operation::gapNanos))
+            Stream.generate(trace.operations(0, 1000, 0, 0)::next)
+                .limit(4)
+                .map(Operation::gapNanos))
         .containsExactly(0L, 1_000_000L, 1_000_000L, 1_000_000L);
   }
 
