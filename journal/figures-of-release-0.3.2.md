@@ -48,3 +48,15 @@ The two do not share a scale, so judge later commits by the first column:
 - The burst is harder on us, since memcached has enough threads for it and our client has one loop. Valkey's burst varies widely, and we did not find out why.
 - The spell is worse here. It has real disks and is open loop, but we did not separate those causes.
 - A new client fails nothing because a query may take 5 s. Its queries still wait for a second or more. The peers' minimal client opens 500 links one by one before it is ready, which also warms its TLS code.
+
+## The scoreboard: no starting point yet
+
+There was time for one run, split into four parts that ran side by side, with six cores each and eight more for all storage. **It is void:** the cores waited for the host for 3,227 s in 575 s, and steal reached 39%.
+Run `bench scoreboard` on this same code before judging a change by it.
+
+- The `async` and `blocking` parts finished their 16 cases in 543 and 575 s, with no stale or torn answer. 782 operations failed, all in loading and warm-up. So a whole run may come close to 30 minutes.
+- The other two parts, for the gateway and linked mode, did not finish. In one, storage elected no leader within 30 s. In the other, a load generator ended without a trace of an exception in the fifth case, which is `crowd`.
+- Only the order of the rows is worth keeping, as a hint. `crowd`, `contended` and `revoke` were furthest behind, through both interfaces. Rangefence used 1.1 to 3.7 times the CPU of the cheaper peer in every row.
+
+An earlier form of the scoreboard ran `flash` with 20 KB values on a quiet host, in four client processes that were still compiling. Our p99 was 56 ms against memcached's 3.0 through `async`, 17 against 2.0 through `blocking`,
+17 against 2.8 through the gateway, and 3.8 against 2.8 in linked mode. `bench flash` and `bench revoke` themselves have not been run at full size.
