@@ -35,6 +35,9 @@ final class Stage implements AutoCloseable {
   private static final long BASE_HEAP_BYTES = 1536L << 20;
   private static final long LEAST_HEAP_BYTES = 768L << 20;
 
+  /** Each has up to nine connections, with large buffers. */
+  private static final long GATEWAY_CLIENT_BYTES = 4L << 20;
+
   /**
    * A system, and the way in to it. A peer takes that way only if it is of a form that is alike.
    */
@@ -125,8 +128,7 @@ final class Stage implements AutoCloseable {
             !ours && caller == Caller.PLAIN ? 1 : 0,
             entrant.copies(),
             data.copyBytes(),
-            Math.max(LEAST_HEAP_BYTES, BASE_HEAP_BYTES / processes)
-                + 3 * data.copyBytes() * data.clients() / processes);
+            heapBytes(entrant, data, processes));
     Path ledger = ledger(entrant.system(), traffic);
     return IntStream.range(0, processes)
         .mapToObj(process ->
@@ -139,6 +141,12 @@ final class Stage implements AutoCloseable {
                 options.linkedServers,
                 options.memoryBytes(data, options.linkedServers)))
         .toList();
+  }
+
+  private static long heapBytes(Entrant entrant, Dataset data, int processes) {
+    long buffers = entrant.reachedBy() == Interface.GATEWAY ? GATEWAY_CLIENT_BYTES : 0;
+    long ofClients = (3 * data.copyBytes() + buffers) * data.clients();
+    return Math.max(LEAST_HEAP_BYTES, BASE_HEAP_BYTES / processes) + ofClients / processes;
   }
 
   @Override
