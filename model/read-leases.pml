@@ -8,12 +8,21 @@
  * and slow links. The connection keeps order, and loses what is in it when it breaks. A client that
  * runs out of memory can lose a recall and keep the connection.
  *
+ * With PAGES the copy is a page of a listing (R7). Writes of two keys under its prefix can overlap.
+ * The page is read on one loop and granted on another, and anything can happen in between.
+ *
  * Each BUG_ name breaks one rule, and `check` requires that the assertion then fails.
  */
 
 #define TERM 2                /* of read leases, in ticks */
 #define OWNER_TERM 3
+#ifdef PAGES
+#define WRITES 2
+#define WRITERS 2
+#else
 #define WRITES 3
+#define WRITERS 1
+#endif
 #define min(a, b) (a < b -> a : b)
 #define runDown(timer) timer = (timer > 0 -> timer - 1 : 0)
 
@@ -30,10 +39,15 @@ byte ownLeaseLeft = OWNER_TERM;
 byte formerLeaseLeft;         /* of a lease that was given up, which the next owner outwaits */
 bool holder;                  /* the client may hold a lease on the key */
 byte holderLeft;              /* how long the client's leases can still last */
-bool writing;                 /* a write has arrived and is not resolved */
+byte writing;                 /* the writes that have arrived and are not resolved */
 bool withheld;                /* R4: a recall of a lapsed lease waits for the next reply */
 byte recalls;                 /* the last recall's number */
 byte recallLeft;              /* R2: time to wait for its acknowledgement */
+
+/* A page on its way from the prefix's loop to the link's. */
+bool found;
+byte page;
+bool offered;
 
 /* ---- Client ---- */
 bool leased;
@@ -67,6 +81,18 @@ end:
 #define mayGrant (phase == Serving && !writing)                   /* R2, L6 */
 #endif
 
+#ifdef BUG_OFFER_BESIDE_A_CLAIM
+#define mayOffer (phase != Gone)
+#else
+#define mayOffer (phase != Gone && !writing)                      /* R7 */
+#endif
+
+#ifdef BUG_OFFER_OUTLASTS_A_RELEASE
+#define offerStands offered
+#else
+#define offerStands (offered && phase == Serving)                 /* R7, L6 */
+#endif
+
 #define roomToReply (len(toClient) + withheld < 3)
 
 inline sendWithheld() {
@@ -77,11 +103,11 @@ inline sendWithheld() {
 }
 
 /* Every answer extends the client's leases. A recall ahead of it on the link is seen first (R3). */
-inline reply(kind) {
+inline reply(kind, value) {
 #ifndef BUG_REPLY_PASSES_WITHHELD_RECALL
   sendWithheld();                                                 /* R4 */
 #endif
-  toClient ! kind, stored, termToGive;
+  toClient ! kind, value, termToGive;
   sendWithheld();
   holderLeft = TERM
 }
@@ -103,6 +129,10 @@ inline recall() {
   holder = false
 }
 
+inline dropPage() {
+  found = false; page = 0; offered = false
+}
+
 #ifdef BUG_ANY_ACK_COUNTS
 #define acknowledges(n) true
 #else
@@ -114,12 +144,24 @@ active proctype Owner() {
 end:
   do
   :: d_step { ownLeaseLeft < OWNER_TERM -> ownLeaseLeft = OWNER_TERM }
+#ifdef PAGES
+  :: d_step { toOwner ? [Read, _] -> toOwner ? _, _;
+       found = true; page = stored; offered = mayOffer && ownLeaseLeft > 0 }
+  :: d_step { found && roomToReply ->
+       holder = holder || offered;
+       if
+       :: offerStands -> reply(Grant, page)
+       :: else -> reply(Plain, page)
+       fi;
+       dropPage() }
+#else
   :: d_step { toOwner ? [Read, _] && roomToReply -> toOwner ? _, _;
        if
-       :: mayGrant && ownLeaseLeft > 0 -> holder = true; reply(Grant)   /* R3: one step */
-       :: else -> reply(Plain)
+       :: mayGrant && ownLeaseLeft > 0 -> holder = true; reply(Grant, stored)   /* R3: one step */
+       :: else -> reply(Plain, stored)
        fi }
-  :: d_step { toOwner ? [Keepalive, _] && roomToReply -> toOwner ? _, _; reply(Plain) }
+#endif
+  :: d_step { toOwner ? [Keepalive, _] && roomToReply -> toOwner ? _, _; reply(Plain, stored) }
   :: d_step { toOwner ? [Ack, _] -> toOwner ? _, n;
        recallLeft = (acknowledges(n) -> 0 : recallLeft); n = 0 }
   :: d_step { toOwner ? [Farewell, _] -> toOwner ? _, _; holderLeft = 0; recallLeft = 0 }
@@ -134,9 +176,12 @@ end:
 #endif
 
   /* A write: recall, wait, commit (R2). */
-  :: d_step { phase == Serving && !writing && stored < WRITES && nfull(toClient) ->
-       writing = true; recall() }
-  :: d_step { writing && recallLeft == 0 && phase != Gone -> stored++; writing = false }
+  :: d_step { phase == Serving && writing < WRITERS && stored + writing < WRITES && nfull(toClient) ->
+#ifndef BUG_OFFER_OUTLASTS_A_RECALL
+       offered = false;                                           /* R7 */
+#endif
+       writing++; recall() }
+  :: d_step { writing && recallLeft == 0 && phase != Gone -> stored++; writing-- }
 
   /* The range leaves, by a move (L6) or with the owner's lease. The server may then get another. */
   :: d_step { phase == Serving && !writing && nfull(toClient) -> phase = Releasing; recall() }
@@ -170,6 +215,7 @@ inline reconnect() {
   :: nempty(toClient) -> toClient ? _, _, _
   :: empty(toOwner) && empty(toClient) -> break
   od;
+  dropPage();
 #ifndef BUG_RECONNECT_KEEPS_LEASES
   leased = false;                                                 /* R1 */
 #endif

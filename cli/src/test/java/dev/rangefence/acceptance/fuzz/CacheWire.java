@@ -87,6 +87,11 @@ record CacheWire(Address address) implements Wire {
             new Request.Write(1, Transaction.of(key, null), DISTANT, false),
             new Request.Write(1, batch, DISTANT, false),
             new Request.ListKeys(1, false, true, new PageRequest(prefix, key, 10)),
+            new Request.ReadWithPages(
+                7,
+                true,
+                List.of(new Request.PageAsk(0, key, 10)),
+                new Request.Read(1, false, new AskBatch(1).add(prefix.asKey(), 0, true))),
             new Request.Ping(),
             new Request.Recalled(1),
             new Request.Scan(new Interval(Long.MIN_VALUE, Long.MAX_VALUE), key),

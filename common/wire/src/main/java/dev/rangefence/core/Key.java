@@ -32,6 +32,14 @@ public final class Key implements Payload, Comparable<Key> {
     this.hash = KeyHashes.hash(whole);
   }
 
+  /** For {@code Raw.alias}. */
+  @SuppressWarnings("UnusedMethod")
+  private Key(byte[] array, Key like) {
+    this.array = array;
+    this.position = like.position;
+    this.hash = like.hash;
+  }
+
   /**
    * Encodes {@code text} as UTF-8.
    *

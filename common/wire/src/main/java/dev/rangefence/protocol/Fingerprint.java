@@ -68,12 +68,7 @@ public record Fingerprint(int keys, long hash, @Nullable Bytes digest) {
 
   /** The fingerprint of this list with one more key at its end. */
   public Fingerprint plus(Key key, Version version) {
-    MessageDigest sha;
-    try {
-      sha = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    MessageDigest sha = sha256();
     sha.update(Raw.array(Objects.requireNonNull(digest)));
     sha.update(ByteBuffer.allocate(Long.BYTES).putLong(version.value()).array());
     long ofKey = HASHER.hashBytesToLong(Raw.array(key));
@@ -81,5 +76,13 @@ public record Fingerprint(int keys, long hash, @Nullable Bytes digest) {
         keys + 1,
         hash + HASHER.hashLongLongToLong(ofKey, version.value()),
         Bytes.wrap(sha.digest(Raw.array(key))));
+  }
+
+  static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
   }
 }

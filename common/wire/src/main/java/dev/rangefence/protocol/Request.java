@@ -4,6 +4,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
@@ -70,6 +71,10 @@ public sealed interface Request extends CacheMessage {
     public Read(long mapEpoch, boolean backup, AskBatch asks) {
       this(mapEpoch, backup, false, false, asks, NO_TIMEOUT);
     }
+
+    public Read withAsks(AskBatch others) {
+      return new Read(mapEpoch, backup, smallOnly, takesLeases, others, timeoutMillis);
+    }
   }
 
   /**
@@ -106,7 +111,40 @@ public sealed interface Request extends CacheMessage {
   }
 
   /**
-   * Gets {@link Reply.Listed}.
+   * A {@link Read} in which some keys are prefixes, and stand for pages of their listings (R7).
+   * Such a key is answered as if it had the page's {@link PageValue}, with its digest for a
+   * version.
+   *
+   * @param secret for the digests
+   * @param wantsAges whether some page is one part of a snapshot. If not, ages may be given as 0.
+   */
+  @Tag(40)
+  record ReadWithPages(
+      long secret,
+      boolean wantsAges,
+      @AtMost(Limits.MAX_KEYS_PER_READ) List<PageAsk> pages,
+      Read read)
+      implements Request {
+    public ReadWithPages {
+      for (PageAsk page : pages) {
+        page.in(read);
+      }
+    }
+  }
+
+  /** The rest of the {@link PageRequest} whose prefix is at {@code index} of a read. */
+  record PageAsk(int index, @Nullable Key after, int limit) {
+    /** Throws {@link IllegalArgumentException} if the two make no page. */
+    public PageRequest in(Read read) {
+      if (index < 0 || index >= read.asks().size()) {
+        throw new IllegalArgumentException("the read has no key at " + index);
+      }
+      return new PageRequest(new Prefix(read.asks().key(index)), after, limit);
+    }
+  }
+
+  /**
+   * How 0.3.2 asks for a page, and is asked. Gets {@link Reply.Listed}.
    *
    * @param mapEpoch as in a {@link Read}
    * @param backup as in a {@link Read}

@@ -9,6 +9,7 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.net.Loops;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -181,7 +182,8 @@ public final class ClientBuilder {
         writeTimeout,
         copies,
         copyMemoryBytes / clients,
-        readMemoryBytes / clients);
+        readMemoryBytes / clients,
+        new SecureRandom().nextLong());
   }
 
   private Network links() {

@@ -8,6 +8,7 @@ import java.util.List;
  * What {@link ClientBuilder} has collected, apart from the world that the client runs in.
  *
  * @param maxGatheredBytes the most that reads may hold while they wait for their other keys
+ * @param pageSecret what the digests of pages are made with
  */
 record ClientSettings(
     List<Address> seeds,
@@ -15,4 +16,5 @@ record ClientSettings(
     Duration writeTimeout,
     Copies copies,
     long copyMemoryBytes,
-    long maxGatheredBytes) {}
+    long maxGatheredBytes,
+    long pageSecret) {}

@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import dev.rangefence.client.copies.PageNames;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.Limits;
@@ -15,7 +16,10 @@ public final class ListCursor {
   /** Of the pages before this one, or null if the caller has skipped some keys. */
   private final @Nullable Fingerprint earlier;
 
-  ListCursor(PageRequest request, @Nullable Fingerprint earlier) {
+  private final boolean bringsValues;
+
+  ListCursor(PageRequest request, @Nullable Fingerprint earlier, boolean bringsValues) {
+    this.bringsValues = bringsValues;
     this.request = request;
     this.earlier = earlier;
   }
@@ -23,7 +27,7 @@ public final class ListCursor {
   /** The first 1,000 keys under {@code prefix}. */
   public static ListCursor of(Prefix prefix) {
     return new ListCursor(
-        new PageRequest(prefix, null, Limits.MAX_KEYS_PER_PAGE), Fingerprint.EMPTY);
+        new PageRequest(prefix, null, Limits.MAX_KEYS_PER_PAGE), Fingerprint.EMPTY, false);
   }
 
   /**
@@ -32,7 +36,8 @@ public final class ListCursor {
    * @throws IllegalArgumentException unless the key is under the prefix
    */
   public ListCursor after(Key key) {
-    return new ListCursor(new PageRequest(request.prefix(), key, request.limit()), null);
+    return new ListCursor(
+        new PageRequest(request.prefix(), key, request.limit()), null, bringsValues);
   }
 
   /**
@@ -41,7 +46,18 @@ public final class ListCursor {
    * @throws IllegalArgumentException unless it is from 1 to 1,000
    */
   public ListCursor limit(int keys) {
-    return new ListCursor(new PageRequest(request.prefix(), request.after(), keys), earlier);
+    return new ListCursor(
+        new PageRequest(request.prefix(), request.after(), keys), earlier, bringsValues);
+  }
+
+  /** Has this page and those that follow it come with their {@link Listing#values}. */
+  public ListCursor withValues() {
+    return new ListCursor(request, earlier, true);
+  }
+
+  /** Whether the page comes with its values. */
+  public boolean bringsValues() {
+    return bringsValues;
   }
 
   /** The prefix that is listed. */
@@ -59,8 +75,8 @@ public final class ListCursor {
     return request.limit();
   }
 
-  PageRequest request() {
-    return request;
+  Key name() {
+    return PageNames.of(request);
   }
 
   @Nullable Fingerprint earlier() {

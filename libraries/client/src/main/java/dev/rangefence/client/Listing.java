@@ -1,10 +1,14 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.PageValue;
+import dev.rangefence.protocol.Reply;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +31,11 @@ public final class Listing {
   public record Item(Key key, Version version) {}
 
   private final ListCursor cursor;
-  private final List<Item> items;
-  private final boolean more;
+  private final Bytes page;
+  private final @Nullable List<Versioned> values;
+
+  /** Unpacked when first asked for. The list is immutable, so threads may race to do that. */
+  private @Nullable List<Item> items;
 
   /**
    * Makes a page, as a stand-in for the client may have to.
@@ -36,32 +43,99 @@ public final class Listing {
    * @param more whether keys follow the last item
    */
   public Listing(ListCursor cursor, List<Item> items, boolean more) {
+    this(cursor, pack(cursor.prefix(), items, more), null);
+  }
+
+  Listing(ListCursor cursor, Bytes page, @Nullable List<Versioned> values) {
+    this.cursor = cursor;
+    this.page = page;
+    this.values = values;
+  }
+
+  private static Bytes pack(Prefix prefix, List<Item> items, boolean more) {
     if (more && items.isEmpty()) {
       throw new IllegalArgumentException("only the last page may be empty");
+    } else if (!items.stream().map(Item::key).allMatch(prefix::matches)) {
+      throw new IllegalArgumentException("a key is not under the prefix " + prefix);
     }
-    this.cursor = cursor;
-    this.items = List.copyOf(items);
-    this.more = more;
+    return PageValue.of(
+        prefix, items.stream().map(it -> new Reply.ListedKey(it.key, it.version)).toList(), more);
+  }
+
+  /** This page with a value for each of its keys, as a stand-in for the client may have to give. */
+  public Listing withValues(List<Versioned> ofItsKeys) {
+    if (ofItsKeys.size() != items().size()) {
+      throw new IllegalArgumentException(ofItsKeys.size() + " values for " + this);
+    }
+    Listing filled = new Listing(cursor, page, List.copyOf(ofItsKeys));
+    filled.items = items;
+    return filled;
   }
 
   /** The keys of this page, with their versions. */
   public List<Item> items() {
-    return items;
+    List<Item> unpacked = items;
+    if (unpacked == null) {
+      List<Reply.ListedKey> rows = PageValue.rows(prefix(), page);
+      unpacked = rows.stream().map(row -> new Item(row.key(), row.version())).toList();
+      items = unpacked;
+    }
+    return unpacked;
   }
 
-  /** The keys of this page. One {@code getAll} can read all their values. */
+  /** The keys of this page. */
   public List<Key> keys() {
-    return items.stream().map(Item::key).toList();
+    return items().stream().map(Item::key).toList();
+  }
+
+  /** What follows the prefix in each key, decoded as UTF-8. It costs less than {@link #keys}. */
+  public List<String> names() {
+    return PageValue.names(page);
+  }
+
+  /**
+   * The values of its keys, in their order and as of the same instant.
+   *
+   * @throws IllegalStateException unless the page was listed {@link ListCursor#withValues}
+   */
+  public List<Versioned> values() {
+    if (values == null) {
+      throw new IllegalStateException("list with ListCursor.withValues() to get the values");
+    }
+    return values;
   }
 
   /** The page after this one, or nothing if this is the last. */
   public Optional<ListCursor> next() {
-    if (!more) {
+    if (!PageValue.hasMore(page)) {
       return Optional.empty();
     }
-    Key last = items.get(items.size() - 1).key();
-    return Optional.of(
-        new ListCursor(new PageRequest(prefix(), last, cursor.limit()), fingerprintSoFar()));
+    Key last = items().get(items().size() - 1).key();
+    PageRequest following = new PageRequest(prefix(), last, cursor.limit());
+    return Optional.of(new ListCursor(following, fingerprintSoFar(), cursor.bringsValues()));
+  }
+
+  /** The keys whose values these pages are to come with, page after page. */
+  static List<Key> keysToRead(List<Listing> pages) {
+    return pages.stream()
+        .filter(each -> each.cursor.bringsValues())
+        .flatMap(each -> each.keys().stream())
+        .toList();
+  }
+
+  /** Takes the values of {@link #keysToRead}. */
+  static List<Listing> fill(List<Listing> pages, List<Versioned> values) {
+    List<Listing> filled = new ArrayList<>(pages.size());
+    int from = 0;
+    for (Listing each : pages) {
+      if (each.cursor.bringsValues()) {
+        filled.add(each.withValues(values.subList(from, from + each.items().size())));
+        from += each.items().size();
+      } else {
+        filled.add(each);
+      }
+    }
+    return filled;
   }
 
   /**
@@ -80,7 +154,7 @@ public final class Listing {
 
   Fingerprint fingerprintOfAllPages() {
     Fingerprint all = fingerprintSoFar();
-    if (more || all == null) {
+    if (PageValue.hasMore(page) || all == null) {
       throw new IllegalArgumentException(
           "only a whole listing can be checked: begin at the start of "
               + prefix()
@@ -91,14 +165,15 @@ public final class Listing {
 
   private @Nullable Fingerprint fingerprintSoFar() {
     Fingerprint all = cursor.earlier();
-    for (int i = 0; all != null && i < items.size(); i++) {
-      all = all.plus(items.get(i).key(), items.get(i).version());
+    for (int i = 0; all != null && i < items().size(); i++) {
+      all = all.plus(items().get(i).key(), items().get(i).version());
     }
     return all;
   }
 
   @Override
   public String toString() {
-    return "Listing[" + items.size() + " keys under " + prefix() + (more ? ", and more]" : "]");
+    String end = PageValue.hasMore(page) ? ", and more]" : "]";
+    return "Listing[" + items().size() + " keys under " + prefix() + end;
   }
 }

@@ -287,6 +287,28 @@ public interface RangefenceClient extends AutoCloseable {
   CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout);
 
   /**
+   * Lists up to 1,024 pages as of one instant, under any tags, and answers in their order.
+   *
+   * @throws ReadException if no fresh answer could be had
+   */
+  default List<Listing> listAll(List<ListCursor> cursors) {
+    requireMayBlock();
+    return Blocking.read(listAllAsync(cursors), readTimeout());
+  }
+
+  /** As {@link #listAll}. The future fails only with a {@link ReadException}. */
+  default CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> cursors) {
+    return listAllAsync(cursors, readTimeout());
+  }
+
+  /** As {@link #listAllAsync(List)}, with a timeout of its own. */
+  default CompletableFuture<List<Listing>> listAllAsync(
+      List<ListCursor> cursors, Duration timeout) {
+    List<ListCursor> fixed = List.copyOf(cursors);
+    return snapshotAsync(view -> view.listAllAsync(fixed), timeout);
+  }
+
+  /**
    * Reads the next page of all keys that have a value, from storage, in the order of {@link
    * Key#compareTo}. The pages are not a snapshot. The future fails with a {@link ReadException}.
    *

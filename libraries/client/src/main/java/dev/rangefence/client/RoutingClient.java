@@ -9,6 +9,7 @@ import dev.rangefence.client.operations.Operation;
 import dev.rangefence.client.operations.Retries;
 import dev.rangefence.client.operations.Ticker;
 import dev.rangefence.client.reads.InPlaceReads;
+import dev.rangefence.client.reads.PageAsks;
 import dev.rangefence.client.reads.PendingScan;
 import dev.rangefence.client.reads.Query;
 import dev.rangefence.client.reads.ReadSet;
@@ -116,7 +117,8 @@ final class RoutingClient implements RangefenceClient {
             copies.leaseAccount(),
             this::forgetCluster);
     this.detours = new Detours(network, loop, router, retries, ticker);
-    this.reads = new Reads(loop, router, retries, copies, counters);
+    this.reads =
+        new Reads(loop, router, retries, copies, counters, new PageAsks(settings.pageSecret()));
     this.writes =
         new PendingWrite.Context(
             loop,
@@ -306,14 +308,14 @@ final class RoutingClient implements RangefenceClient {
   @Override
   public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
     Objects.requireNonNull(cursor, "the cursor is null");
-    long nowMillis = clock.wallMillis();
-    long nowNanos = clock.nanos();
-    Key[] noKeys = {};
-    ReadSet set = new ReadSet(noKeys, reads.clusterNumber(), nowNanos, nowMillis);
-    int slot = set.add(cursor.request());
-    Query<Listing> query =
-        new Query<>(reads, set, same -> set.listing(slot, cursor), null, after(nowNanos, timeout));
-    return read(query, noKeys, nowNanos, nowMillis);
+    return cursor.bringsValues()
+        ? snapshotAsync(view -> view.listAsync(cursor), timeout)
+        : read(
+            List.of(cursor.name()), null, set -> new Listing(cursor, set.keep(0), null), timeout);
+  }
+
+  long maxGatheredBytes() {
+    return settings.maxGatheredBytes();
   }
 
   @Override

@@ -11,11 +11,11 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A step that cannot keep to the instant, because a key that the function has seen has changed,
  * fails with a {@link ReadException}. The function is then run again, whatever it makes of that.
- * Steps are taken one after another, so ask for keys together where you can.
+ * Steps that begin before the earlier ones have ended travel side by side with them.
  */
 public interface Snapshot {
   /** The most distinct keys that one run may read. A page of a listing counts as one. */
-  int MAX_KEYS = 8192;
+  int MAX_KEYS = 131_072;
 
   /** Reads one key. */
   default Versioned get(Key key) {
@@ -48,4 +48,16 @@ public interface Snapshot {
 
   /** As {@link #list(ListCursor)}. The future fails only with a {@link ReadException}. */
   CompletableFuture<Listing> listAsync(ListCursor cursor);
+
+  /** Lists up to 1,024 pages in one step, and answers in their order. */
+  default List<Listing> listAll(List<ListCursor> cursors) {
+    return cursors.stream().map(this::list).toList();
+  }
+
+  /** As {@link #listAll}. The future fails only with a {@link ReadException}. */
+  default CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> cursors) {
+    List<CompletableFuture<Listing>> pages = cursors.stream().map(this::listAsync).toList();
+    return CompletableFuture.allOf(pages.toArray(new CompletableFuture<?>[0]))
+        .thenApply(none -> pages.stream().map(CompletableFuture::join).toList());
+  }
 }

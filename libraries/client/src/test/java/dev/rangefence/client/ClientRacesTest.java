@@ -34,11 +34,11 @@ final class ClientRacesTest {
       LeaseTerm term = new LeaseTerm(10, 10);
       Bytes own = Bytes.utf8("a");
       int slot = shard.add(KEY, 1, own, 0);
-      shard.lease(slot, term, 0, 0);
+      shard.lease(slot, KEY, term, 0, 0);
       Races.run(
           () -> {
             shard.remove(slot);
-            shard.lease(shard.add(SUCCESSOR, 2, Bytes.utf8("b"), 0), term, 0, 0);
+            shard.lease(shard.add(SUCCESSOR, 2, Bytes.utf8("b"), 0), SUCCESSOR, term, 0, 0);
           },
           () -> {
             Copy copy = new Copy();

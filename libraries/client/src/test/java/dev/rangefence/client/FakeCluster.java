@@ -13,6 +13,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.PageValue;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -53,6 +54,9 @@ final class FakeCluster {
   Duration refusalsTake = Duration.ZERO;
   Duration leaseTime = LEASE;
   boolean offersLeases;
+
+  /** Whether the servers are of 0.3.2, and take a request for each page. */
+  boolean listsAlone;
 
   /** Writes are answered one after another, each so long after the last. */
   Duration writesTake = Duration.ZERO;
@@ -175,12 +179,9 @@ final class FakeCluster {
       } else if (message instanceof Request.Ping) {
         link.send(call, pong());
       } else if (refusing.containsKey(name) && !(message instanceof Request.Complaint)) {
-        Reply refusal = new Reply.Refused(refusing.get(name), map.epoch());
-        if (refusalsTake.isZero()) {
-          link.send(call, refusal);
-        } else {
-          link.loop().schedule(refusalsTake, () -> link.send(call, refusal));
-        }
+        refuse(call);
+      } else if (message instanceof Request.ReadWithPages mixed) {
+        answerAll(call, mixed);
       } else if (message instanceof Request.Read read) {
         long trace = Trace.withSpacing(Trace.NONE, spacingNanos);
         // One reply a key, last key first: the client must put them in order.
@@ -207,6 +208,31 @@ final class FakeCluster {
         link.send(call, list(list));
       } else if (message instanceof Request.Scan scan) {
         link.send(call, page(scan.after() == null ? table : table.tailMap(scan.after(), false)));
+      }
+    }
+
+    private void answerAll(long call, Request.ReadWithPages mixed) {
+      if (listsAlone) {
+        link.send(call, new Reply.Refused(Refusal.UNSUPPORTED, map.epoch()));
+        return;
+      }
+      Map<Integer, Request.PageAsk> pages = new HashMap<>();
+      mixed.pages().forEach(page -> pages.put(page.index(), page));
+      for (int i = 0; i < mixed.read().asks().size(); i++) {
+        AnswerBatch one =
+            pages.containsKey(i) ? answer(mixed, pages.get(i)) : answer(mixed.read(), i);
+        link.send(
+            call,
+            new Reply.Answers(map.epoch(), leaseTime.toNanos(), false, Trace.NONE, one, recalls));
+      }
+    }
+
+    private void refuse(long call) {
+      Reply refusal = new Reply.Refused(refusing.get(name), map.epoch());
+      if (refusalsTake.isZero()) {
+        link.send(call, refusal);
+      } else {
+        link.loop().schedule(refusalsTake, () -> link.send(call, refusal));
       }
     }
 
@@ -244,6 +270,22 @@ final class FakeCluster {
       return version == read.asks().heldVersion(index)
           ? one.unchanged(index, lease, ageNanos)
           : one.found(index, lease, ageNanos, version, get(key).value());
+    }
+
+    private AnswerBatch answer(Request.ReadWithPages mixed, Request.PageAsk ask) {
+      Request.Read read = mixed.read();
+      AnswerBatch one = new AnswerBatch(1);
+      PageRequest page = ask.in(read);
+      if (!(list(new Request.ListKeys(0, read.backup(), true, page))
+          instanceof Reply.Listed listed)) {
+        return one.declined(ask.index(), Refusal.WRONG_OWNER);
+      }
+      Bytes value = PageValue.of(page.prefix(), listed.keys(), listed.more());
+      long digest = PageValue.digest(value, mixed.secret()).value();
+      boolean lease = page.after() == null && read.asks().wantsLease(ask.index());
+      return digest == read.asks().heldVersion(ask.index())
+          ? one.unchanged(ask.index(), lease, listed.ageNanos())
+          : one.found(ask.index(), lease, listed.ageNanos(), digest, value);
     }
 
     private Reply write(Request.Write write) {

@@ -1,10 +1,15 @@
 package dev.rangefence.client;
 
 import static java.time.Duration.ofMillis;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.rangefence.client.copies.PageNames;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.internal.Causes;
+import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
@@ -36,8 +41,7 @@ final class ListingTest {
     world.wires().heal();
 
     assertThat(world.await(page).keys()).containsExactly(A);
-    assertThat(cluster.heard(Request.ListKeys.class).map(Request.ListKeys::mapEpoch))
-        .containsExactly(1L, 2L);
+    assertThat(readsOfPages().map(Request.Read::mapEpoch)).containsExactly(1L, 2L);
   }
 
   @Test
@@ -48,7 +52,7 @@ final class ListingTest {
 
     cluster.process("a").pause();
     assertThat(world.await(client.listAsync(PREFIX)).keys()).containsExactly(A);
-    assertThat(cluster.heard(Request.ListKeys.class).filter(Request.ListKeys::backup)).hasSize(2);
+    assertThat(readsOfPages().filter(Request.Read::backup)).hasSize(2);
   }
 
   @Test
@@ -103,8 +107,142 @@ final class ListingTest {
         snapshot(view -> view.listAsync(PREFIX).thenCompose(page -> view.getAllAsync(page.keys())));
 
     assertThat(values).containsExactly(cluster.get(A));
-    assertThat(cluster.heard(Request.ListKeys.class)).hasSize(1);
+    assertThat(readsOfPages()).hasSize(1);
     assertThat(client.stats().secondRounds()).isZero();
+  }
+
+  @Test
+  void oneCallListsSeveralPrefixesAndBringsTheValuesThatWereAskedFor() {
+    Key other = Key.of("{u}/a");
+    List.of(A, M, Z, other).forEach(key -> cluster.set(key, "of " + key));
+    ListCursor two = ListCursor.of(PREFIX).withValues().limit(2);
+    ListCursor others = ListCursor.of(Prefix.of("{u}"));
+
+    List<Listing> pages =
+        world.await(client.listAllAsync(List.of(two, others, others.withValues())));
+
+    assertThat(pages.get(0).values()).containsExactly(cluster.get(A), cluster.get(M));
+    assertThat(pages.get(1).keys()).containsExactly(other);
+    assertThatIllegalStateException().isThrownBy(pages.get(1)::values);
+    assertThat(pages.get(2).values()).containsExactly(cluster.get(other));
+    assertThat(world.await(client.listAsync(pages.get(0).next().orElseThrow())).values())
+        .containsExactly(cluster.get(Z));
+    assertThat(world.await(client.listAllAsync(List.of()))).isEmpty();
+  }
+
+  @Test
+  void aPagesNameIsNoKeyAndGivesThePageBack() {
+    Prefix longest = Prefix.of("{t}" + "x".repeat(4093));
+    List<PageRequest> pages =
+        List.of(
+            new PageRequest(PREFIX, null, 1000),
+            new PageRequest(PREFIX, null, 1),
+            new PageRequest(PREFIX, PREFIX.asKey(), 1),
+            new PageRequest(PREFIX, A, 1),
+            new PageRequest(Prefix.of("{t}"), A, 1),
+            new PageRequest(longest, longest.asKey(), 7));
+    Key name = PageNames.of(pages.get(0));
+    Key sameBytes = Key.copyOf(name.bytes().toByteArray());
+
+    assertThat(pages).map(PageNames::of).doesNotHaveDuplicates();
+    assertThat(pages).map(PageNames::of).map(PageNames::pageOf).isEqualTo(pages);
+    assertThat(sameBytes).isNotEqualTo(name);
+    assertThat(PageNames.isPage(sameBytes)).isFalse();
+  }
+
+  @Test
+  void tooManyPagesInOneCallAreRefused() {
+    CompletableFuture<?> pages = client.listAllAsync(nCopies(1025, ListCursor.of(PREFIX)));
+
+    Throwable thrown = world.await(pages.handle((none, why) -> why));
+
+    assertThat(((ReadException) Causes.unwrap(thrown)).reason()).isEqualTo(Reason.TOO_LARGE);
+  }
+
+  @Test
+  void aLeasedPageIsReadWithNoMessageUntilItsPrefixIsRecalled() {
+    cluster.set(A, "v");
+    RangefenceClient copying = withThePageLeased();
+    cluster.heard.clear();
+
+    assertThat(world.await(copying.listAsync(PREFIX)).names()).containsExactly("a");
+    assertThat(readsOfPages()).isEmpty();
+
+    recallThePage();
+    cluster.delete(A);
+    assertThat(world.await(copying.listAsync(PREFIX)).names()).isEmpty();
+  }
+
+  @Test
+  void aPageThatIsLeasedAgainSaysNothingOfTheTimeBetween() {
+    // As above, but the flag is read first, and the page is an old copy with a new lease.
+    RangefenceClient copying = withThePageLeased();
+    recallThePage();
+    cluster.set(A, "v");
+    cluster.set(FLAG, "up");
+    CompletableFuture<Boolean> pageIsBack = new CompletableFuture<>();
+    CompletableFuture<Boolean> raised =
+        copying.snapshotAsync(view ->
+            view.getAsync(FLAG)
+                .thenCompose(flag ->
+                    pageIsBack
+                        .thenCompose(back -> view.listAsync(PREFIX))
+                        .thenApply(empty -> flag.found())));
+    world.runFor(ofMillis(5));
+
+    cluster.delete(FLAG);
+    cluster.delete(A);
+    world.await(copying.listAsync(PREFIX));
+    pageIsBack.complete(true);
+
+    assertThat(world.await(raised)).isFalse();
+  }
+
+  @Test
+  void aServerOfTheLastReleaseIsAskedForEachPageByItself() {
+    cluster.listsAlone = true;
+    RangefenceClient copying = withThePageLeased();
+    cluster.set(A, "v");
+
+    assertThat(world.await(copying.listAsync(PREFIX)).keys()).containsExactly(A);
+    assertThat(readsOfPages()).hasSize(1);
+    String both =
+        snapshot(view ->
+            view.listAsync(PREFIX)
+                .thenCombine(view.getAsync(A), (page, a) -> page.names() + " " + a.found()));
+    assertThat(both).isEqualTo("[a] true");
+  }
+
+  @Test
+  void stepsThatBeginTogetherShareOneRoundTrip() {
+    cluster.set(A, "v");
+    world.runFor(ofMillis(100));
+
+    String seen =
+        snapshot(view ->
+            view.listAsync(PREFIX)
+                .thenCombine(view.getAsync(A), (page, a) -> page.names() + " " + a.found()));
+
+    assertThat(seen).isEqualTo("[a] true");
+    assertThat(readsOfPages().map(read -> read.asks().size())).containsExactly(2);
+    assertThat(cluster.heard(Request.Read.class)).isEmpty();
+  }
+
+  private RangefenceClient withThePageLeased() {
+    RangefenceClient copying = cluster.client(builder -> builder.copies(Copies.BOTH));
+    for (int read = 0; read < 10; read++) {
+      world.await(copying.listAsync(PREFIX));
+    }
+    return copying;
+  }
+
+  private void recallThePage() {
+    cluster.recall(PREFIX.asKey());
+    world.runFor(ofMillis(5));
+  }
+
+  private Stream<Request.Read> readsOfPages() {
+    return cluster.heard(Request.ReadWithPages.class).map(Request.ReadWithPages::read);
   }
 
   private <T> T snapshot(Function<Snapshot, CompletableFuture<T>> reader) {

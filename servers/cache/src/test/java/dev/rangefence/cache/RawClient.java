@@ -15,6 +15,7 @@ import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.LentBytes;
+import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.ServerTime;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** One link to one server, with no routing, retries or copies to hide what the server does. */
@@ -40,6 +42,8 @@ final class RawClient implements Receiver<CacheMessage> {
    * @param text the value, "unchanged", "absent", or the name of the refusal
    */
   record Answer(String text, boolean leased, Duration age, boolean simultaneous) {}
+
+  static final long PAGE_SECRET = 7;
 
   final SimProcess process;
   final List<Reply.Recall> recalls = new ArrayList<>();
@@ -105,7 +109,20 @@ final class RawClient implements Receiver<CacheMessage> {
     retrying = true;
   }
 
+  CompletableFuture<Answer> list(PageRequest page, Version held, boolean wantsLease) {
+    List<Request.PageAsk> pages = List.of(new Request.PageAsk(0, page.after(), page.limit()));
+    Ask ask = new Ask(page.prefix().asKey(), held, wantsLease);
+    return read(
+            false, List.of(ask), read -> new Request.ReadWithPages(PAGE_SECRET, true, pages, read))
+        .getFirst();
+  }
+
   List<CompletableFuture<Answer>> read(boolean backup, List<Ask> asks) {
+    return read(backup, asks, read -> read);
+  }
+
+  private List<CompletableFuture<Answer>> read(
+      boolean backup, List<Ask> asks, Function<Request.Read, Request> wrap) {
     List<CompletableFuture<Answer>> answers =
         asks.stream().map(_ -> new CompletableFuture<Answer>()).toList();
     AskBatch batch = new AskBatch(asks.size());
@@ -114,7 +131,7 @@ final class RawClient implements Receiver<CacheMessage> {
       batch.markRetried();
     }
     send(
-        new Request.Read(mapEpoch, backup, false, takesLeases, batch, timeoutMillis),
+        wrap.apply(new Request.Read(mapEpoch, backup, false, takesLeases, batch, timeoutMillis)),
         reply -> {
           Reply.Answers frame = (Reply.Answers) reply;
           lastLeaseNanos = frame.leaseNanos();

@@ -83,6 +83,29 @@ final class SimClient {
     return workload.checked(done, _ -> tally.add("read in steps"));
   }
 
+  /** Begins some pages and some keys together, and perhaps takes a further step. */
+  CompletableFuture<Void> readSideBySide(List<Prefix> prefixes) {
+    int start = timeline.now();
+    long startNanos = recorded.recorder().nanos();
+    List<ListCursor> cursors =
+        prefixes.stream().filter(_ -> random.nextBoolean()).map(ListCursor::of).toList();
+    boolean pagesAlone = random.nextInt(4) != 0;
+    CompletableFuture<Void> done =
+        api.snapshotAsync(view -> {
+          RecordedRead record = recorded.recorder().startRead(recorded.name(), startNanos);
+          Observation seen = new Observation(timeline, start);
+          CompletableFuture<?> keys =
+              pagesAlone
+                  ? CompletableFuture.completedFuture(null)
+                  : CompletableFuture.allOf(
+                      get(view, someTagged(2), record, seen), step(view, record, seen));
+          CompletableFuture<?> pages =
+              (pagesAlone ? keys : think()).thenCompose(_ -> listAll(view, cursors, record, seen));
+          return CompletableFuture.allOf(keys, pages).whenComplete((_, _) -> record.finish());
+        });
+    return workload.checked(done, _ -> tally.add("read side by side"));
+  }
+
   /** Pages through a prefix, and then perhaps writes on condition that it is unchanged. */
   CompletableFuture<?> list(Prefix prefix) {
     List<Listing> pages = new ArrayList<>();
@@ -184,11 +207,19 @@ final class SimClient {
       return get(view, keysFrom(workload.pickKey()), record, seen);
     }
     ListCursor cursor = ListCursor.of(workload.pickPrefix()).limit(random.nextInt(1, 5));
+    return listAll(view, List.of(cursor), record, seen);
+  }
+
+  private CompletableFuture<?> listAll(
+      Snapshot view, List<ListCursor> cursors, RecordedRead record, Observation seen) {
     return workload.checked(
-        view.listAsync(cursor),
-        page -> {
-          record.listed(cursor, page, workload.keysUnder(cursor.prefix()));
-          seen.listed(cursor, page).require(ONE_INSTANT);
+        view.listAllAsync(cursors),
+        pages -> {
+          for (int i = 0; i < pages.size(); i++) {
+            ListCursor cursor = cursors.get(i);
+            record.listed(cursor, pages.get(i), workload.keysUnder(cursor.prefix()));
+            seen.listed(cursor, pages.get(i)).require(ONE_INSTANT);
+          }
         });
   }
 

@@ -42,6 +42,9 @@ public final class Simulation {
    */
   static final long SHORTEST_TERM_FROM = 1_000_000;
 
+  /** Under seeds this far from zero, clients also list so often that they lease the pages. */
+  static final long LEASED_PAGES_FROM = 2_000_000;
+
   private static final Duration FAULTS = Duration.ofSeconds(20);
   private static final Duration RECOVERY = Duration.ofSeconds(30);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(20);
@@ -61,7 +64,14 @@ public final class Simulation {
     this.world = world;
     cluster = new SimCluster(world, disk, tally, null, Math.abs(seed) >= SHORTEST_TERM_FROM);
     recorder = new Recorder(cluster.observer.clock(), 1);
-    workload = new Workload(cluster, hasEveryWayIn(seed), recorder, tally, wrongAnswers);
+    workload =
+        new Workload(
+            cluster,
+            hasEveryWayIn(seed),
+            Math.abs(seed) >= LEASED_PAGES_FROM,
+            recorder,
+            tally,
+            wrongAnswers);
     nemesis = new Nemesis(cluster, workload, tally, seed < 0);
   }
 

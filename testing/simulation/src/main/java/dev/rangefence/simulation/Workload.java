@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ final class Workload {
   private static final int MAX_OPEN_PER_CLIENT = 12;
   private static final Duration MAX_PAUSE = Duration.ofMillis(250);
   private static final int MAX_BURST = 6;
+  private static final Duration MAX_LISTING_PAUSE = Duration.ofMillis(40);
 
   final List<Key> keys;
   final List<Key> tagged;
@@ -45,6 +47,7 @@ final class Workload {
   private final Consumer<Throwable> wrongAnswers;
   private final SimCluster cluster;
   private final boolean everyWayIn;
+  private final boolean listsOften;
   private final LinkedReaders linked;
   private final List<Prefix> prefixes;
   private final List<SimClient> clients;
@@ -58,11 +61,13 @@ final class Workload {
   Workload(
       SimCluster cluster,
       boolean everyWayIn,
+      boolean listsOften,
       Recorder recorder,
       Tally tally,
       Consumer<Throwable> wrongAnswers) {
     this.cluster = cluster;
     this.everyWayIn = everyWayIn;
+    this.listsOften = listsOften;
     this.linked = new LinkedReaders(cluster, this);
     this.wrongAnswers = wrongAnswers;
     this.random = cluster.world.random();
@@ -92,6 +97,39 @@ final class Workload {
 
   void start() {
     clients.forEach(this::pause);
+    if (listsOften) {
+      clients.forEach(this::keepListing);
+    }
+  }
+
+  private void keepListing(SimClient client) {
+    if (!stopped) {
+      client
+          .process
+          .loop()
+          .schedule(
+              random.nextLong(MAX_LISTING_PAUSE.toNanos()),
+              () -> {
+                listSideBySide(client);
+                keepListing(client);
+              });
+    }
+  }
+
+  private void listSideBySide(SimClient client) {
+    ifFewAreOpen(client.process.name() + " lists", () -> client.readSideBySide(prefixes));
+  }
+
+  /** A page is offered and granted within microseconds, which a write seldom falls into. */
+  private void listAroundAWrite() {
+    if (listsOften) {
+      for (SimClient client : clients) {
+        client
+            .process
+            .loop()
+            .schedule(random.nextInt(1 << random.nextInt(10, 20)), () -> listSideBySide(client));
+      }
+    }
   }
 
   void stop() {
@@ -183,16 +221,20 @@ final class Workload {
   }
 
   private void operate(SimClient client) {
-    String name = client.process.name();
+    ifFewAreOpen(client.process.name(), () -> call(client));
+  }
+
+  private void ifFewAreOpen(String name, Supplier<CompletableFuture<?>> call) {
     if (openCalls.getOrDefault(name, 0) < MAX_OPEN_PER_CLIENT && !stopped) {
       openCalls.merge(name, 1, Integer::sum);
-      call(client).whenComplete((_, _) -> openCalls.merge(name, -1, Integer::sum));
+      call.get().whenComplete((_, _) -> openCalls.merge(name, -1, Integer::sum));
     }
   }
 
   private CompletableFuture<?> call(SimClient client) {
     if (random.nextDouble() < tagChance) {
       Prefix prefix = pickPrefix();
+      listAroundAWrite();
       return random.nextDouble() < writeChance ? client.batch(prefix) : client.list(prefix);
     }
     Key key = pickKey();
@@ -200,6 +242,7 @@ final class Workload {
       if (everyWayIn) {
         linked.readAround(key);
       }
+      listAroundAWrite();
       return client.write(key, client.pickCondition(key));
     }
     return random.nextInt(5) == 0 ? client.readInSteps(key) : client.read(key);

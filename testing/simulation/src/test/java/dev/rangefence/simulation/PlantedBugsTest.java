@@ -202,6 +202,31 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withNoRecallOfAPrefixAClientReadsAStalePage() {
+    assertCaughtInPages(new Mutant("cache.keys.PrefixLeases", "recall", CodeBuilder::return_));
+  }
+
+  @Test
+  void withAnOfferBesideAClaimAClientReadsAStalePage() {
+    assertCaughtInPages(new Mutant("cache.keys.Claims", "anyChangesUnder", Mutant::returnFalse));
+  }
+
+  @Test
+  void withAnOfferThatOutlastsARecallAClientReadsAStalePage() {
+    assertCaughtInPages(new Mutant("cache.keys.PrefixLeases", "isUnrecalled", Mutant::returnTrue));
+  }
+
+  @Test
+  void withAnOfferThatOutlastsAReleaseAClientReadsAStalePage() {
+    assertCaughtInPages(new Mutant("cache.keys.PrefixLeases", "isServedIn", Mutant::returnTrue));
+  }
+
+  @Test
+  void withAStateThatReturnsTakenForUnbrokenAReadIsTorn() {
+    assertCaughtInPages(new Mutant("client.copies.PageNames", "mayReturn", Mutant::returnFalse));
+  }
+
+  @Test
   void withOnlyItsFirstChangeSentABatchIsTorn() {
     ClassDesc write = Write.class.describeConstable().orElseThrow();
     Consumer<CodeBuilder> firstOnly =
@@ -233,6 +258,11 @@ class PlantedBugsTest {
     code.aconst_null()
         .invokestatic(future, "completedFuture", MethodTypeDesc.of(future, CD_Object))
         .areturn();
+  }
+
+  private static void assertCaughtInPages(Mutant mutant) {
+    long from = Simulation.LEASED_PAGES_FROM;
+    assertCaught("ONE_INSTANT", mutant, LongStream.range(from, from + MAX_SEEDS));
   }
 
   private static void assertCaughtInMoves(String check, Mutant mutant) {

@@ -48,6 +48,15 @@ class SimulationTest {
   }
 
   @Test
+  void everySeedWithLeasedPagesKeepsThePromises() {
+    long from = Simulation.LEASED_PAGES_FROM;
+    List<Simulation.Result> all = new ArrayList<>(Simulate.run(from, 50));
+    all.addAll(Simulate.run(-from - 10, 10));
+    assertThat(all)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed " + result.seed()).isNull());
+  }
+
+  @Test
   void theSeedsReachTheHardCases() {
     Tally total = new Tally();
     results.forEach(result -> total.addAll(result.tally()));

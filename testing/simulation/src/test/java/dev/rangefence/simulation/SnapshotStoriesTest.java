@@ -283,7 +283,7 @@ class SnapshotStoriesTest {
           return view.getAllAsync(BOTH);
         });
 
-    assertThatThrownBy(read::join).hasMessageContaining("the limit is 8192");
+    assertThatThrownBy(read::join).hasMessageContaining("the limit is 131072");
   }
 
   /** Writes each key 400 times a second, with a new value each time, and collects the writes. */

@@ -110,6 +110,7 @@ public final class CopyShard {
         boolean guessed =
             guess < seenSlots.capacity()
                 && !seenSlots.isEmpty(guess)
+                && seenSlots.hash(guess) == key.hashCode()
                 && seenCells.isOf(seenSlots.cell(guess), key);
         int slot = guessed ? guess : find(seenSlots, seenCells, key);
         if (slot == CopySlots.NONE) {
@@ -155,12 +156,14 @@ public final class CopyShard {
     return ended;
   }
 
-  public void lease(int slot, LeaseTerm term, long encodedVersion, long arrivedNanos) {
+  public void lease(int slot, Key key, LeaseTerm term, long encodedVersion, long arrivedNanos) {
     int cell = slots.cell(slot);
     long number = terms.numberOf(term);
     long stamp = lock.writeLock();
-    if (cells.version(cell) == 0) {
+    if (PageNames.mayReturn(key, encodedVersion)) {
       cells.setSince(cell, arrivedNanos);
+    }
+    if (cells.version(cell) == 0) {
       cells.setAbsence(cell, encodedVersion);
     }
     cells.setTerm(cell, number);

@@ -325,7 +325,7 @@ public final class CopyTable {
     shard.cells().confirm(shard.slots().cell(slot), source.opened());
     if (granted != null) {
       granted.markUsed();
-      shard.lease(slot, granted, encodedVersion, arrivedNanos);
+      shard.lease(slot, key, granted, encodedVersion, arrivedNanos);
     }
     shard.read(slot, into);
     return true;

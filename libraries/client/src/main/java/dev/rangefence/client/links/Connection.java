@@ -78,6 +78,7 @@ public final class Connection implements Receiver<CacheMessage> {
   private int ticks;
   private boolean ticking;
   private boolean pinging;
+  private boolean listsAlone;
   private long lookedNanos;
 
   /** After a stall of this client, the ping whose reply shows that the link has outlived it. */
@@ -153,6 +154,15 @@ public final class Connection implements Receiver<CacheMessage> {
   /** Its place in the order in which connections opened. Until it opens, it comes last. */
   public int number() {
     return number;
+  }
+
+  /** Whether the server has turned out to be of 0.3.2, which takes a request for each page. */
+  public boolean listsAlone() {
+    return listsAlone;
+  }
+
+  public void noteListsAlone() {
+    listsAlone = true;
   }
 
   public LeaseTerm leaseTerm() {

@@ -40,6 +40,11 @@ public record Failure(Reason reason, String detail) {
         : null;
   }
 
+  public static Failure tooManyBytes(long limit) {
+    return new Failure(
+        Reason.TOO_LARGE, "the values of one read have more than " + limit + " bytes");
+  }
+
   public ReadException toReadException() {
     return new ReadException(reason, detail);
   }

@@ -178,8 +178,7 @@ public final class OpenOperations {
     operation.gatheredBytes += bytes;
     gatheredBytes += bytes;
     if (operation.gatheredBytes > maxGatheredBytes) {
-      String detail = "the values of one read have more than " + maxGatheredBytes + " bytes";
-      operation.fail(new Failure(Reason.TOO_LARGE, detail));
+      operation.fail(Failure.tooManyBytes(maxGatheredBytes));
     } else if (gatheredBytes > maxGatheredBytes) {
       operation.fail(FULL);
     }

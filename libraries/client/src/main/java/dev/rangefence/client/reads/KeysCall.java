@@ -4,6 +4,7 @@ import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.CopySlots;
 import dev.rangefence.client.copies.CopyTable;
 import dev.rangefence.client.copies.LeaseTerm;
+import dev.rangefence.client.copies.PageNames;
 import dev.rangefence.client.copies.Source;
 import dev.rangefence.client.links.Call;
 import dev.rangefence.client.links.Connection;
@@ -59,6 +60,12 @@ public final class KeysCall extends Call {
   private Source source = Source.UNSENT;
   private int answered;
   private int sharers;
+  private boolean hasPages;
+  private boolean wantsPageAges;
+
+  /** Whether it asks a server of 0.3.2 for one page. */
+  private boolean listsAlone;
+
   private @Nullable Query<?> lastQuery;
 
   /** The latest of its queries' deadlines. */
@@ -93,6 +100,10 @@ public final class KeysCall extends Call {
     largeLength = length;
   }
 
+  void markListsAlone() {
+    listsAlone = true;
+  }
+
   void start() {
     try {
       connection.startRead(this);
@@ -110,6 +121,10 @@ public final class KeysCall extends Call {
       if (wants.isEmpty() || query.deadlineNanos - deadlineNanos > 0) {
         deadlineNanos = query.deadlineNanos;
       }
+    }
+    if (PageNames.isPage(key)) {
+      hasPages = true;
+      wantsPageAges |= query.needsAges();
     }
     int bucket = key.hashCode() & (LAST_INDEXES - 1);
     int same = scratch.lastIndexes[bucket];
@@ -185,23 +200,34 @@ public final class KeysCall extends Call {
     // A backup that stands in would have to read a declined value from storage again.
     boolean smallOnly = backup ? !responsible : largeLength == 0;
     long leftMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - reads.clock().nanos()) + 1;
-    return new Request.Read(
-        mapEpoch,
-        backup,
-        smallOnly,
-        !backup && copies.takesLeases(),
-        asks,
-        (int) Math.min(Request.Read.NO_TIMEOUT, leftMillis));
+    Request.Read read =
+        new Request.Read(
+            mapEpoch,
+            backup,
+            smallOnly,
+            !backup && copies.takesLeases(),
+            asks,
+            (int) Math.min(Request.Read.NO_TIMEOUT, leftMillis));
+    if (listsAlone) {
+      return PageAsks.toOldRequest(read, wantsPageAges);
+    }
+    return hasPages ? reads.pageAsks().toRequest(read, wantsPageAges) : read;
   }
 
   @Override
   public boolean onReply(Reply reply) {
-    if (reply instanceof Reply.Answers part) {
+    if (reply instanceof Reply.Listed listed) {
+      return onReply(reads.pageAsks().fromOldReply(asks.key(0), listed));
+    } else if (reply instanceof Reply.Answers part) {
       takeAll(part.answers(), part.simultaneous() ? reads.nextNumber() : Spans.ALONE);
       answered += part.answers().size();
     } else {
       Refusal why = reply instanceof Reply.Refused refused ? refused.why() : Refusal.UNAVAILABLE;
       String cause = reply instanceof Reply.Refused refused ? refused.cause() : "";
+      if (why == Refusal.UNSUPPORTED && hasPages && !listsAlone) {
+        connection.noteListsAlone();
+        onLost(Failure.of(connection.address(), Refusal.UNAVAILABLE));
+      }
       forEachWant(want -> onDeclined(want, why, cause));
       answered = wants.size();
     }
@@ -278,7 +304,7 @@ public final class KeysCall extends Call {
     boolean kept =
         whole != null && learn(want, asks.key(index), version, whole, answers.leased(row));
     long fromNanos = repliedNanos - answers.ageNanos(row);
-    if (kept && version > 0 && copy.sinceNanos - fromNanos < 0) {
+    if (kept && copy.sinceNanos - fromNanos < 0 && !PageNames.mayReturn(asks.key(index), version)) {
       fromNanos = copy.sinceNanos;
     }
     Payload shared = kept ? copy.shared() : null;

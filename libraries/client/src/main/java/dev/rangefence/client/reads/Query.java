@@ -10,7 +10,6 @@ import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.operations.Operation;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
-import dev.rangefence.protocol.Reply;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -72,7 +71,7 @@ public final class Query<T> extends Operation<T> {
       Function<ReadSet, T> result,
       @Nullable PauseRequests pauses,
       long deadlineNanos) {
-    super(deadlineNanos, (long) set.size() * BASE_WEIGHT_BYTES);
+    super(deadlineNanos, (long) Math.max(1, set.unanswered()) * BASE_WEIGHT_BYTES);
     this.reads = reads;
     this.set = set;
     this.result = result;
@@ -100,9 +99,6 @@ public final class Query<T> extends Operation<T> {
     }
     reads.copies().leaseAccount().countLocalReads(newKeys.length - openCount, openCount == 0);
     reads.counters().countQuery(newKeys.length - openCount, lookups.onLoop());
-    if (set.hasPages()) {
-      openCount += (int) set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).count();
-    }
     if (openCount == 0 && !done() && set.isSnapshot()) {
       deliver();
     }
@@ -146,10 +142,15 @@ public final class Query<T> extends Operation<T> {
     }
   }
 
-  /** In place of {@link #tryLocally}: has a server asked for every key. */
+  /** In place of {@link #tryLocally}: has a server asked for every key with no answer. */
   public void skipCopies(long nowNanos) {
     startNanos = nowNanos;
-    openCount = set.size();
+    openCount = set.unanswered();
+  }
+
+  /** Whether its answers are proven together with others, now or in a later step. */
+  boolean needsAges() {
+    return set.size() > 1 || pauses != null;
   }
 
   private boolean isOpen(int slot) {
@@ -252,11 +253,6 @@ public final class Query<T> extends Operation<T> {
     }
   }
 
-  /** Takes a page that it {@link #needs}. */
-  void answer(int slot, Reply.Listed page, long fromNanos, Call call) {
-    answered(slot, set.record(slot, page, fromNanos, call.sentNanos), call);
-  }
-
   private void answered(int slot, long grownBytes, Call call) {
     if (round > 1) {
       confirming[slot] = false;
@@ -338,9 +334,7 @@ public final class Query<T> extends Operation<T> {
   private boolean confirmByLeases(long nowNanos, long nowMillis) {
     Copy copy = new Copy();
     for (int slot = 0; slot < set.size() && !done(); slot++) {
-      boolean isKey = set.pageRequest(slot) == null;
-      if (isKey
-          && set.needsConfirming(slot)
+      if (set.needsConfirming(slot)
           && !set.cameInFrameOfHits(slot)
           && reads.copies().isLeased(set.key(slot), nowNanos, nowMillis, copy)) {
         record(slot, copy, nowNanos);

@@ -1,40 +1,35 @@
 package dev.rangefence.client.reads;
 
 import dev.rangefence.client.LentValue;
-import dev.rangefence.client.ListCursor;
-import dev.rangefence.client.Listing;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.copies.Copy;
+import dev.rangefence.client.copies.PageNames;
 import dev.rangefence.client.copies.ReusableValue;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.protocol.LentBytes;
-import dev.rangefence.protocol.PageRequest;
-import dev.rangefence.protocol.Reply;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that must be read as of one instant, and the latest answer for each. A key is known by
- * its <em>slot</em>. A page of a listing has a slot too, with its prefix for a key. One thread at a
- * time uses a set: the caller's, or the loop while a {@link Query} is open on it.
+ * its <em>slot</em>. A page of a listing is here under its {@linkplain PageNames name}. One thread
+ * at a time uses a set: the caller's, or the loop while a {@link Query} is open on it.
  */
 public final class ReadSet {
   /** The wall clock counts whole milliseconds, so it can seem this far ahead by itself. */
   private static final long WALL_SLACK_MILLIS = 2;
 
+  private static final int MIN_GROWN_SLOTS = 32;
   private static final Payload[] NO_VALUES = {};
   private static final Timed[] NO_TIMES = {};
 
@@ -51,6 +46,12 @@ public final class ReadSet {
   private final int clusterNumber;
   private final long startNanos;
   private Key[] keys;
+  private int size;
+  private int answered;
+  private long heldBytes;
+
+  /** No slot below this one has a value that is still in its frame. */
+  private int firstLent;
 
   /**
    * For each slot its encoded version, with the sign flipped so that 0 stands for no answer yet.
@@ -65,15 +66,12 @@ public final class ReadSet {
 
   private int found;
 
-  // Over all answers so far, replaced ones too. They prove nearly every snapshot.
+  // Over all answers, and some that have been replaced. They prove nearly every snapshot.
   private long maxFrom = Long.MIN_VALUE;
   private long minUntil = Long.MAX_VALUE;
 
   /** Made only when those two are not enough. */
   private @Nullable Spans spans;
-
-  /** By slot. Most sets have none. */
-  private Map<Integer, PageSlot> pages = Map.of();
 
   /** The slots whose answers a caller has seen, if any. */
   private @Nullable BitSet shown;
@@ -99,6 +97,7 @@ public final class ReadSet {
       long startMillis) {
     this.clusterNumber = clusterNumber;
     this.keys = keys;
+    this.size = keys.length;
     this.versions = new long[keys.length];
     this.values = provisional == null ? new Payload[keys.length] : NO_VALUES;
     this.provisional = provisional;
@@ -112,19 +111,34 @@ public final class ReadSet {
   }
 
   public void add(Key[] more) {
-    int before = keys.length;
-    keys = Arrays.copyOf(keys, before + more.length);
-    System.arraycopy(more, 0, keys, before, more.length);
-    versions = Arrays.copyOf(versions, keys.length);
-    values = Arrays.copyOf(values, keys.length);
+    if (size + more.length > keys.length) {
+      int capacity = Math.max(MIN_GROWN_SLOTS, 2 * size + more.length);
+      versions = Arrays.copyOf(versions, capacity);
+      values = Arrays.copyOf(values, capacity);
+      keys = Arrays.copyOf(keys, capacity);
+    }
+    System.arraycopy(more, 0, keys, size, more.length);
+    size += more.length;
   }
 
-  /** Returns the page's slot. */
-  public int add(PageRequest page) {
-    add(new Key[] {page.prefix().asKey()});
-    pages = pages.isEmpty() ? new LinkedHashMap<>() : pages;
-    pages.put(keys.length - 1, new PageSlot(page));
-    return keys.length - 1;
+  /**
+   * Takes the answers of a set that was read beside this one, for the same keys in its last slots.
+   * Each keeps its own span, so they still have to be proven with the others.
+   */
+  public void adopt(ReadSet beside) {
+    for (int slot = 0; slot < beside.size; slot++) {
+      Timed timed = beside.timed(slot);
+      long later = beside.startNanos - startNanos;
+      int own = size - beside.size + slot;
+      found += Long.signum(beside.version(slot));
+      put(
+          own,
+          beside.encodedVersion(slot),
+          beside.value(slot),
+          timed.from() + later,
+          timed.until() == Long.MIN_VALUE ? Long.MIN_VALUE : timed.until() + later,
+          timed.group());
+    }
   }
 
   void announce(int slot, int length) {
@@ -133,22 +147,12 @@ public final class ReadSet {
     }
   }
 
-  boolean hasPages() {
-    return !pages.isEmpty();
-  }
-
-  Set<Integer> pageSlots() {
-    return pages.keySet();
-  }
-
-  /** Null if the slot is a key's. */
-  @Nullable PageRequest pageRequest(int slot) {
-    PageSlot page = hasPages() ? pages.get(slot) : null;
-    return page == null ? null : page.request;
-  }
-
   public int size() {
-    return keys.length;
+    return size;
+  }
+
+  int unanswered() {
+    return size - answered;
   }
 
   Key key(int slot) {
@@ -182,12 +186,8 @@ public final class ReadSet {
     return value == null ? Bytes.EMPTY : value;
   }
 
-  long heldBytes() {
-    long bytes = 0;
-    for (int slot = 0; holdsValues() && slot < keys.length; slot++) {
-      bytes += value(slot).length();
-    }
-    return hasPages() ? bytes + pages.values().stream().mapToLong(page -> page.bytes).sum() : bytes;
+  public long heldBytes() {
+    return heldBytes;
   }
 
   /** Takes a copy that was found leased after {@code nowNanos}. */
@@ -198,11 +198,12 @@ public final class ReadSet {
       return;
     }
     versions[slot] = leased.encodedVersion ^ Long.MIN_VALUE;
+    answered++;
     maxFrom = Math.max(maxFrom, 0);
     minUntil = Math.min(minUntil, 0);
     found += Long.signum(version);
     if (provisional == null) {
-      values[slot] = leased.keep();
+      hold(slot, leased.keep());
     } else if (version == 0) {
       provisional.missing(slot);
     } else {
@@ -216,12 +217,11 @@ public final class ReadSet {
    */
   void record(int slot, long encoded, Payload value, long fromNanos, long untilNanos, long group) {
     long version = Math.max(0, encoded);
-    boolean answered = isAnswered(slot);
+    boolean replaces = isAnswered(slot);
     long from = fromNanos - startNanos;
     long until = untilNanos - startNanos;
-    if (answered && version(slot) == version) {
-      // A version never comes back, but between two absences the key may have had a value.
-      from = version == 0 ? from : Math.min(from, timed(slot).from());
+    if (replaces && version(slot) == version) {
+      from = PageNames.mayReturn(keys[slot], version) ? from : Math.min(from, timed(slot).from());
       put(slot, encoded, value(slot), from, until, group);
       return;
     }
@@ -229,7 +229,7 @@ public final class ReadSet {
     found += Long.signum(version) - Long.signum(version(slot));
     put(slot, encoded, value, from, until, group);
     if (provisional != null) {
-      if (answered) {
+      if (replaces) {
         provisional.withdrawn(slot);
       }
       show(provisional, slot, version, value);
@@ -237,9 +237,11 @@ public final class ReadSet {
   }
 
   private void put(int slot, long encoded, Payload value, long from, long until, long group) {
+    answered += isAnswered(slot) ? 0 : 1;
     versions[slot] = encoded ^ Long.MIN_VALUE;
     if (holdsValues()) {
-      values[slot] = value instanceof ReusableValue reusable ? reusable.copy() : value;
+      hold(slot, value instanceof ReusableValue reusable ? reusable.copy() : value);
+      firstLent = Math.min(firstLent, slot);
     }
     if (times.length < versions.length) {
       times = Arrays.copyOf(times, versions.length);
@@ -249,27 +251,21 @@ public final class ReadSet {
     minUntil = Math.min(minUntil, until);
   }
 
+  private void hold(int slot, Payload value) {
+    heldBytes += value.length() - value(slot).length();
+    values[slot] = value;
+  }
+
   private Timed timed(int slot) {
     Timed timed = slot < times.length ? times[slot] : null;
     return timed == null ? Timed.HIT : timed;
   }
 
-  /**
-   * Takes a page, and returns how many bytes more the set now holds. As with an absent key, an
-   * equal answer says nothing of the time in between: a key may have come and gone.
-   */
-  long record(int slot, Reply.Listed answer, long fromNanos, long untilNanos) {
-    PageSlot page = Objects.requireNonNull(pages.get(slot));
-    long bytesBefore = page.bytes;
-    put(slot, 0, Bytes.EMPTY, fromNanos - startNanos, untilNanos - startNanos, Spans.ALONE);
-    contradicted |= page.replace(answer) && shown != null && shown.get(slot);
-    return page.bytes - bytesBefore;
-  }
-
-  /** The answer in the slot of {@code cursor}'s page. */
-  public Listing listing(int slot, ListCursor cursor) {
-    PageSlot page = Objects.requireNonNull(pages.get(slot));
-    return new Listing(cursor, page.items, page.more);
+  /** Copies every value out of its frame. A long read in steps looks at each only once. */
+  public void keepAll() {
+    for (; firstLent < size; firstLent++) {
+      keep(firstLent);
+    }
   }
 
   /** Copies the slot's value out of its frame, if it is still there. */
@@ -293,7 +289,7 @@ public final class ReadSet {
   }
 
   public List<Versioned> allVersioned() {
-    Versioned[] all = new Versioned[keys.length];
+    Versioned[] all = new Versioned[size];
     for (int slot = 0; slot < all.length; slot++) {
       all[slot] = versioned(slot);
     }
@@ -307,7 +303,7 @@ public final class ReadSet {
 
   /** Shows each value that it holds where it lies, and returns how many keys have one. */
   public int lendTo(ValueReader reader) {
-    for (int slot = 0; holdsValues() && slot < keys.length; slot++) {
+    for (int slot = 0; holdsValues() && slot < size; slot++) {
       show(reader, slot, version(slot), value(slot));
     }
     return found;
@@ -340,7 +336,7 @@ public final class ReadSet {
 
   /** Whether its answers could be from two clusters, now that the client is at this one. */
   boolean mayMixClusters(int currentClusterNumber) {
-    return keys.length > 1 && clusterNumber != currentClusterNumber;
+    return size > 1 && clusterNumber != currentClusterNumber;
   }
 
   /** Whether a key has changed whose answer a caller has seen. */
@@ -353,9 +349,13 @@ public final class ReadSet {
     if (maxFrom <= minUntil) {
       return true;
     }
-    spans = new Spans(keys.length);
-    for (int slot = 0; slot < keys.length; slot++) {
+    spans = new Spans(size);
+    maxFrom = Long.MIN_VALUE;
+    minUntil = Long.MAX_VALUE;
+    for (int slot = 0; slot < size; slot++) {
       Timed answer = timed(slot);
+      maxFrom = Math.max(maxFrom, answer.from());
+      minUntil = Math.min(minUntil, answer.until());
       spans.set(slot, answer.from(), answer.until(), answer.group());
     }
     return spans.review();
@@ -385,35 +385,10 @@ public final class ReadSet {
 
   /** Keeps only what needs no clock: that every answer had become true by now. */
   private void forgetTimes(long now) {
-    for (int slot = 0; slot < keys.length; slot++) {
+    for (int slot = 0; slot < size; slot++) {
       if (isAnswered(slot)) {
         put(slot, encodedVersion(slot), value(slot), now, Long.MIN_VALUE, timed(slot).group());
       }
-    }
-  }
-
-  /** A page that the set holds, and its latest answer. */
-  private static final class PageSlot {
-    private static final int ITEM_BYTES = 128;
-
-    final PageRequest request;
-    List<Listing.Item> items = List.of();
-    boolean more;
-    long bytes;
-
-    PageSlot(PageRequest request) {
-      this.request = request;
-    }
-
-    /** Says whether the answer differs from the one before. */
-    boolean replace(Reply.Listed answer) {
-      List<Listing.Item> latest =
-          answer.keys().stream().map(row -> new Listing.Item(row.key(), row.version())).toList();
-      boolean differs = more != answer.more() || !items.equals(latest);
-      items = latest;
-      more = answer.more();
-      bytes = latest.stream().mapToLong(item -> ITEM_BYTES + (long) item.key().length()).sum();
-      return differs;
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.rangefence.client.reads;
 
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.copies.CopyTable;
+import dev.rangefence.client.copies.PageNames;
 import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Counters;
 import dev.rangefence.client.operations.Failure;
@@ -11,7 +12,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
 import java.util.ArrayDeque;
@@ -70,6 +70,7 @@ public final class Reads {
   private final RetryWindow retryWindow;
   private final CopyTable copies;
   private final Counters counters;
+  private final PageAsks pageAsks;
   private final SecondReads secondReads;
   private final Map<Connection, KeysCall> toHelpers = new HashMap<>();
   private final LargeValues<Connection, Want> largeValues = new LargeValues<>();
@@ -85,13 +86,20 @@ public final class Reads {
   private long lastNumber;
   private final AtomicInteger clusterNumber = new AtomicInteger();
 
-  public Reads(Loop loop, Router router, Retries retries, CopyTable copies, Counters counters) {
+  public Reads(
+      Loop loop,
+      Router router,
+      Retries retries,
+      CopyTable copies,
+      Counters counters,
+      PageAsks pageAsks) {
     this.loop = loop;
     this.router = router;
     this.retries = retries;
     this.retryWindow = new RetryWindow(loop, retries);
     this.copies = copies;
     this.counters = counters;
+    this.pageAsks = pageAsks;
     this.secondReads = new SecondReads(router);
   }
 
@@ -117,6 +125,10 @@ public final class Reads {
 
   public Counters counters() {
     return counters;
+  }
+
+  PageAsks pageAsks() {
+    return pageAsks;
   }
 
   SecondReads secondReads() {
@@ -150,11 +162,7 @@ public final class Reads {
     }
     Key key = query.set().key(slot);
     Connection owner = router.owner(key);
-    // A page has no values, so it need not wait to see whether a large one is the cause.
-    if (owner != null
-        && owner.problem() == null
-        && !avoidOwner
-        && !(owner.isMute() && query.set().pageRequest(slot) != null)) {
+    if (owner != null && owner.problem() == null && !avoidOwner) {
       if (owner.window().isSwamped() && mustWait(owner, query)) {
         Failure behind = new Failure(Reason.OVERLOADED, owner.address() + " is far behind");
         holdBack(query, slot, refusals, behind);
@@ -196,14 +204,16 @@ public final class Reads {
   }
 
   private void ask(Connection server, boolean backup, Query<?> query, int slot, int refusals) {
-    PageRequest page = query.set().pageRequest(slot);
-    if (page == null) {
-      keysAtBackups += backup ? 1 : 0;
-      call(server, backup).add(query, slot, query.set().key(slot), refusals);
+    Key key = query.set().key(slot);
+    keysAtBackups += backup ? 1 : 0;
+    KeysCall call;
+    if (server.listsAlone() && PageNames.isPage(key)) {
+      call = sendSoon(new KeysCall(this, server, backup, router.epoch()));
+      call.markListsAlone();
     } else {
-      Want want = new Want(query, slot, query.round(), refusals, null, 0, false, null);
-      server.start(new PageCall(this, want, page, server, backup));
+      call = call(server, backup);
     }
+    call.add(query, slot, key, refusals);
   }
 
   /** The owner stays responsible, so a second read that fails is simply forgotten. */
@@ -212,9 +222,8 @@ public final class Reads {
       return; // It would only add to the overload.
     }
     Key key = query.set().key(slot);
-    Connection helper =
-        query.set().pageRequest(slot) == null ? secondReads.helperFor(key, owner) : null;
-    if (helper == null) {
+    Connection helper = secondReads.helperFor(key, owner);
+    if (helper == null || (helper.listsAlone() && PageNames.isPage(key))) {
       return;
     }
     KeysCall call = toHelpers.get(helper);

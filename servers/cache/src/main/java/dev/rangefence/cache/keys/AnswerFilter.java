@@ -4,6 +4,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Stored;
+import java.util.function.BooleanSupplier;
 
 /** Hears of a miss's answer before its reader does, and says whether the reader gets it. */
 interface AnswerFilter {
@@ -49,6 +50,16 @@ interface AnswerFilter {
       @Override
       public boolean wantsAge() {
         return reader.wantsAge();
+      }
+
+      @Override
+      public boolean wantsLease() {
+        return reader.wantsLease();
+      }
+
+      @Override
+      public void mayLeaseWhile(BooleanSupplier offerStands) {
+        reader.mayLeaseWhile(offerStands);
       }
 
       @Override

@@ -183,6 +183,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
         recalls.add(recall);
       }
     }
+    shard.listings().leases().recall(write.position(), changed, recalls);
     if (recalls.isEmpty()) {
       awaitTurn();
     } else {

@@ -56,6 +56,16 @@ final class Claims {
     return new Claim(tenureId, position, changed, keptKeys, keptPrefixes, claimant);
   }
 
+  /** Whether some claim, granted or not, changes a key under {@code prefix}. */
+  boolean anyChangesUnder(long tenureId, Prefix prefix) {
+    Claim alone = aloneByPosition.get(prefix.position());
+    if (alone != null) {
+      return alone.toChange.stream().anyMatch(prefix::matches);
+    }
+    SortKey first = changers.byKey.ceilingKey(SortKey.at(tenureId, prefix.asKey()));
+    return first != null && first.isBelow(SortKey.after(tenureId, prefix));
+  }
+
   /** Whoever waits for a claim. */
   interface Claimant {
     /** Called once at most. It may submit and release claims, its own included. */

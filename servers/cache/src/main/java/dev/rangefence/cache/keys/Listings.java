@@ -43,6 +43,7 @@ final class Listings {
   private final ListingMemory memory;
   private final KnownKeys known;
   private final PageFetches fetches;
+  private final PrefixLeases leases;
   private final NavigableSet<SortKey> marked = new TreeSet<>();
   private final Map<SortKey, Lull> lulls = new HashMap<>();
   private final AtomicBoolean trimDue = new AtomicBoolean();
@@ -55,6 +56,7 @@ final class Listings {
     this.memory = memory;
     this.known = new KnownKeys(this::charge);
     this.fetches = new PageFetches(shard, this, known);
+    this.leases = new PrefixLeases(shard);
     memory.addShard(this::trimSoon);
   }
 
@@ -76,8 +78,18 @@ final class Listings {
       shard.silence().list(position, reader, miss -> awaitLull(tenure, new Asked(request, miss)));
     } else {
       shard.counters().add(Count.LISTING_HITS);
-      reader.found(found.page(), found.sinceNanos());
+      answer(request, found, reader);
     }
+  }
+
+  /** Answers with a page that is {@link #servable}. */
+  void answer(PageRequest request, KnownKeys.Found found, PageReader reader) {
+    leases.offer(found.end().tenureId(), request, reader);
+    reader.found(found.page(), found.sinceNanos());
+  }
+
+  PrefixLeases leases() {
+    return leases;
   }
 
   /** The page as it is in memory, if that may be served now. */

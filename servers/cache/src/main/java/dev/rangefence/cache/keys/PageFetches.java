@@ -164,7 +164,7 @@ final class PageFetches {
         long nowNanos = shard.loop().clock().nanos();
         end(reader -> reader.found(asked, nowNanos));
       } else {
-        end(reader -> reader.found(found.page(), found.sinceNanos()));
+        end(reader -> listings.answer(request, found, reader));
       }
     }
 

@@ -1,6 +1,7 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.store.KeyPage;
+import java.util.function.BooleanSupplier;
 
 /** Waits for one page of a listing. It gets exactly one answer, on any thread. */
 public interface PageReader {
@@ -8,6 +9,16 @@ public interface PageReader {
   default boolean wantsAge() {
     return false;
   }
+
+  default boolean wantsLease() {
+    return false;
+  }
+
+  /**
+   * Comes just before {@link #found}, if at all. The page may be leased to a holder that is
+   * registered for its prefix and then finds that the offer stands (R7). Any thread may test that.
+   */
+  default void mayLeaseWhile(BooleanSupplier offerStands) {}
 
   /**
    * Takes a page that was current at some moment after it was asked for.

@@ -125,7 +125,9 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       return;
     }
     switch (request) {
-      case Request.Read read -> new ReadCall(this, call, read).start();
+      case Request.Read read -> new ReadCall(this, call, read, AskedPages.NONE).start();
+      case Request.ReadWithPages mixed ->
+          new ReadCall(this, call, mixed.read(), new AskedPages(mixed)).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.Write write ->
           shards.write(

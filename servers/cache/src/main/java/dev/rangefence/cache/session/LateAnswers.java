@@ -71,6 +71,8 @@ final class LateAnswers {
       } else if (version.isAbsent() || version.equals(late.miss().held())) {
         late.miss().deliver(late.stored(), ageNanos(late));
         late.miss().done();
+      } else if (late.miss().isPage()) {
+        send(List.of(late)); // Equal pages need not be equally old, and each may come with a lease.
       } else {
         byValue
             .computeIfAbsent(new Identity(late.miss().key(), version), _ -> new ArrayList<>())

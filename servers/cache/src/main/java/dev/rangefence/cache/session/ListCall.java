@@ -15,7 +15,8 @@ import dev.rangefence.store.KeyPage;
 import java.util.List;
 
 /**
- * One request for a page of a listing. The prefix's loop finds it, and the link's loop sends it.
+ * A request for a page from a client of 0.3.2. The prefix's loop finds it, and the link's loop
+ * sends it.
  */
 final class ListCall implements PageReader {
   private static final int ROW_BYTES = 32;
@@ -77,8 +78,7 @@ final class ListCall implements PageReader {
       session.refuse(call, Refusal.OVERLOADED);
       return;
     }
-    List<Reply.ListedKey> keys =
-        page.entries().stream().map(row -> new Reply.ListedKey(row.key(), row.version())).toList();
+    List<Reply.ListedKey> keys = AskedPages.rowsOf(page);
     long ageNanos = Ages.of(loop.clock().nanos(), sinceNanos);
     session.link().send(call, new Reply.Listed(session.mapEpoch(), ageNanos, keys, page.more()));
   }

@@ -153,7 +153,12 @@ final class Permission {
   /** Writes count too: a delete of a key that the loader has yet to write would be undone. */
   private static boolean touchesKeys(Request request) {
     return switch (request) {
-      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Write _ -> true;
+      case Request.Read _,
+          Request.ReadWithPages _,
+          Request.ListKeys _,
+          Request.Scan _,
+          Request.Write _ ->
+          true;
       default -> false;
     };
   }
@@ -161,7 +166,12 @@ final class Permission {
   /** A read is also judged key by key, in {@link ReadCall}, as it carries several callers' keys. */
   private boolean allows(Request request) {
     return switch (request) {
-      case Request.Read _, Request.Complaint _, Request.Pause _, Request.RelayPause _ -> mayRead();
+      case Request.Read _,
+          Request.ReadWithPages _,
+          Request.Complaint _,
+          Request.Pause _,
+          Request.RelayPause _ ->
+          mayRead();
       case Request.ListKeys list -> mayRead(list.page().prefix().asKey());
       case Request.Scan _, Request.PauseWithin _ -> mayReadEveryKey();
       case Request.Write write -> link.peer().may(Right.WRITE) && covers(write.transaction());

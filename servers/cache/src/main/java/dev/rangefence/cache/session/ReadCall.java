@@ -27,7 +27,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One multi-key read, on its link's loop. Hits are answered here and now, a frame at a time, and
@@ -64,6 +66,7 @@ final class ReadCall {
   private final long call;
   private final Request.Read request;
   private final AskBatch asks;
+  private final AskedPages pages;
   private final BitSet toLookUp;
   private Timer receipt = Timer.NONE;
   private int missesAllowed = Integer.MAX_VALUE;
@@ -77,7 +80,8 @@ final class ReadCall {
   private long startNanos;
   private long heldBytes;
 
-  ReadCall(ClientSession session, long call, Request.Read request) {
+  ReadCall(ClientSession session, long call, Request.Read request, AskedPages pages) {
+    this.pages = pages;
     this.session = session;
     this.shared = session.shared();
     this.link = session.link();
@@ -89,7 +93,7 @@ final class ReadCall {
 
   void start() {
     int size = asks.size();
-    shared.counters().add(Count.READS, size);
+    shared.counters().add(Count.READS, size - pages.count());
     nextSample = link.loop().random().nextInt(SAMPLE_ONE_IN);
     timed = nextSample == 0;
     startNanos = shared.clock().nanos();
@@ -191,7 +195,7 @@ final class ReadCall {
       int bytes = 0;
       int index = toLookUp.nextSetBit(0);
       while (index >= 0 && bytes < frameBytes && missesOut + missCount < missesAllowed) {
-        long place = hits.locate(keys, index);
+        long place = pages.isAt(index) ? Entries.NOWHERE : hits.locate(keys, index);
         long sinceNanos =
             place == Entries.NOWHERE ? 0 : hits.sinceNanos(keys.position(index), place);
         // S3: an entry that another loop made after the frame's instant goes the way of a miss.
@@ -281,6 +285,12 @@ final class ReadCall {
       if (!owned && !request.backup() && shared.isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
+      } else if (mayWait && pages.isAt(index)) {
+        missesOut++;
+        pages.list(
+            index,
+            session.shards(),
+            new Miss(index, key, keys.heldVersion(index), keys.wantsLease(index)));
       } else if (!mayWait || (!keys.isRetried(index) && overloaded.test(key.position()))) {
         shared.counters().add(Count.SHED);
         refusals.declined(index, Refusal.OVERLOADED);
@@ -328,6 +338,9 @@ final class ReadCall {
     private final long bound;
     private volatile Trace.Wait wait = Trace.Wait.NOTHING;
 
+    /** Set before a page is found, and read after that. */
+    private @Nullable BooleanSupplier offerStands;
+
     Miss(int index, Key key, long heldVersion, boolean wantsLease) {
       this.index = index;
       this.key = key;
@@ -369,6 +382,28 @@ final class ReadCall {
       return key;
     }
 
+    boolean isPage() {
+      return pages.isAt(index);
+    }
+
+    boolean wantsLease() {
+      return wantsLease;
+    }
+
+    void mayLeaseWhile(BooleanSupplier stands) {
+      offerStands = stands;
+    }
+
+    /** R7: as for a key, the look that counts comes after the registration. */
+    private boolean grantPage() {
+      boolean granted =
+          offerStands != null
+              && session.holder().register(key.position(), key.hashCode(), startNanos)
+              && offerStands.getAsBoolean();
+      leasesGranted += granted ? 1 : 0;
+      return granted;
+    }
+
     /** Refuses it, and says so, if its user has lost the key meanwhile. */
     boolean declineIfForbidden() {
       if (!session.permission().mayRead(key)) {
@@ -400,7 +435,8 @@ final class ReadCall {
       AnswerBatch one = new AnswerBatch(1);
       try (Hits hits = shared.hits()) {
         long version = stored.version().value();
-        boolean leased = wantsLease && grantLease(alone(), 0, version, hits);
+        boolean leased =
+            isPage() ? grantPage() : wantsLease && grantLease(alone(), 0, version, hits);
         if (stored.version().isAbsent()) {
           one.absent(index, leased, ageNanos, Absence.of(stored.version(), bound).encode());
         } else if (!answerWithNoValue(

@@ -1,0 +1,88 @@
+package dev.rangefence.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Raw;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * A page of a listing in the form of a value, in which it travels and is copied (R7). One byte says
+ * whether more keys follow. Each key then has its version, and the length and the bytes of what
+ * follows the prefix.
+ */
+public final class PageValue {
+  private static final int ROW_BYTES = Long.BYTES + Short.BYTES;
+
+  private interface RowReader<T> {
+    T read(long version, byte[] array, int offset, int length);
+  }
+
+  private PageValue() {}
+
+  public static Bytes of(Prefix prefix, List<Reply.ListedKey> rows, boolean more) {
+    int common = prefix.asKey().length();
+    int bytes = 1;
+    for (Reply.ListedKey row : rows) {
+      bytes += ROW_BYTES + row.key().length() - common;
+    }
+    ByteBuffer page = ByteBuffer.allocate(bytes).put((byte) (more ? 1 : 0));
+    for (Reply.ListedKey row : rows) {
+      int length = row.key().length() - common;
+      page.putLong(row.version().value()).putShort((short) length);
+      page.put(Raw.array(row.key()), common, length);
+    }
+    return Bytes.wrap(page.array());
+  }
+
+  /**
+   * Stands for the page's version. Two pages have the same with a chance of one in 2^63, and
+   * whoever chooses their keys cannot raise that without the reader's {@code secret}.
+   */
+  public static Version digest(Bytes page, long secret) {
+    MessageDigest sha = Fingerprint.sha256();
+    sha.update(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
+    return new Version(Math.max(1, ByteBuffer.wrap(sha.digest(Raw.array(page))).getLong() >>> 1));
+  }
+
+  public static boolean hasMore(Bytes page) {
+    return Raw.array(page)[0] != 0;
+  }
+
+  public static List<Reply.ListedKey> rows(Prefix prefix, Bytes page) {
+    byte[] common = Raw.array(prefix.asKey());
+    return read(
+        page,
+        (version, array, offset, length) -> {
+          byte[] key = Arrays.copyOf(common, common.length + length);
+          System.arraycopy(array, offset, key, common.length, length);
+          return new Reply.ListedKey(Key.wrap(key), new Version(version));
+        });
+  }
+
+  /** What follows the prefix in each key, as text. */
+  public static List<String> names(Bytes page) {
+    return read(page, (version, array, offset, length) -> new String(array, offset, length, UTF_8));
+  }
+
+  private static <T> List<T> read(Bytes page, RowReader<T> reader) {
+    byte[] array = Raw.array(page);
+    ByteBuffer numbers = ByteBuffer.wrap(array);
+    List<T> rows = new ArrayList<>();
+    int at = 1;
+    while (at < array.length) {
+      int length = numbers.getChar(at + Long.BYTES);
+      rows.add(reader.read(numbers.getLong(at), array, at + ROW_BYTES, length));
+      at += ROW_BYTES + length;
+    }
+    return Collections.unmodifiableList(rows);
+  }
+}

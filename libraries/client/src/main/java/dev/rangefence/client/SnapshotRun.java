@@ -1,0 +1,268 @@
+package dev.rangefence.client;
+
+import dev.rangefence.client.operations.Failure;
+import dev.rangefence.client.reads.PauseRequests;
+import dev.rangefence.client.reads.Query;
+import dev.rangefence.client.reads.ReadSet;
+import dev.rangefence.client.reads.Reads;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.LoopFuture;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The view of one run of a {@link SteppedRead}. It has one {@link ReadSet}, and each step is a
+ * {@link Query} that adds keys or pages to it and proves them with all before (S6). Steps follow
+ * each other through their futures, so one at a time has the set.
+ *
+ * <p>A step that must wait for its turn reads its keys at once, into a set of its own. In its turn
+ * it only has to prove those answers, which seldom takes a message. So steps travel side by side.
+ */
+final class SnapshotRun implements Snapshot {
+  private static final Failure CONTRADICTED =
+      new Failure(Reason.UNAVAILABLE, "a key of the snapshot has changed; the read starts again");
+  private static final Key[] NO_KEYS = {};
+  private static final int USUAL_KEYS = 64;
+
+  /** Makes the answer at {@code index} of a step from its slot. */
+  private interface Shower<E> {
+    E show(int slot, int index);
+  }
+
+  private final RoutingClient client;
+  private final Reads reads;
+  private final PauseRequests pauses;
+  private final long deadlineNanos;
+  private final boolean fromOutside;
+  private final ReadSet set;
+
+  /** What steps have read ahead of their turns. No open query counts it against the limit. */
+  private final AtomicLong bytesAhead = new AtomicLong();
+
+  private volatile boolean contradicted;
+
+  // Guarded by this.
+  private final Map<Key, Integer> slots = new LinkedHashMap<>(USUAL_KEYS);
+
+  /** The slots that steps have named. The others were only likely to be. */
+  private final BitSet asked = new BitSet();
+
+  /** The keys that have a slot, and that no step has taken on. */
+  private final List<Key> unread = new ArrayList<>();
+
+  private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
+  private int slotCount;
+  private boolean ended;
+
+  /** Takes the keys to read along with the first step. */
+  SnapshotRun(
+      RoutingClient client,
+      Reads reads,
+      PauseRequests pauses,
+      long deadlineNanos,
+      boolean fromOutside,
+      List<Key> likely) {
+    this.client = client;
+    this.reads = reads;
+    this.pauses = pauses;
+    this.deadlineNanos = deadlineNanos;
+    this.fromOutside = fromOutside;
+    this.set = newSet(NO_KEYS);
+    likely.forEach(this::slotOf);
+  }
+
+  private ReadSet newSet(Key[] keys) {
+    long startMillis = reads.clock().wallMillis();
+    return new ReadSet(keys, reads.clusterNumber(), reads.clock().nanos(), startMillis);
+  }
+
+  @Override
+  public List<Versioned> getAll(List<Key> keys) {
+    return await(() -> getAllAsync(keys));
+  }
+
+  @Override
+  public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys) {
+    return read(List.copyOf(keys), Limits.MAX_KEYS_PER_READ);
+  }
+
+  private CompletableFuture<List<Versioned>> read(List<Key> keys, int limit) {
+    return step(keys, limit, (slot, index) -> set.versioned(slot));
+  }
+
+  @Override
+  public Listing list(ListCursor cursor) {
+    return listAll(List.of(cursor)).get(0);
+  }
+
+  @Override
+  public CompletableFuture<Listing> listAsync(ListCursor cursor) {
+    return listAllAsync(List.of(cursor)).thenApply(pages -> pages.get(0));
+  }
+
+  @Override
+  public List<Listing> listAll(List<ListCursor> cursors) {
+    return await(() -> listAllAsync(cursors));
+  }
+
+  @Override
+  public CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> list) {
+    ListCursor[] cursors = list.toArray(new ListCursor[0]);
+    Key[] names = new Key[cursors.length];
+    boolean needsValues = false;
+    for (int index = 0; index < cursors.length; index++) {
+      names[index] = cursors[index].name();
+      needsValues |= cursors[index].bringsValues();
+    }
+    CompletableFuture<List<Listing>> pages =
+        step(
+            Arrays.asList(names),
+            Limits.MAX_KEYS_PER_READ,
+            (slot, index) -> new Listing(cursors[index], set.keep(slot), null));
+    return needsValues ? pages.thenCompose(this::addValues) : pages;
+  }
+
+  private CompletableFuture<List<Listing>> addValues(List<Listing> pages) {
+    return read(Listing.keysToRead(pages), MAX_KEYS).thenApply(all -> Listing.fill(pages, all));
+  }
+
+  private <R> R await(Supplier<CompletableFuture<R>> step) {
+    client.requireMayBlock();
+    CompletableFuture<R> answer = step.get();
+    return answer.isDone() && !answer.isCompletedExceptionally()
+        ? answer.join()
+        : Blocking.read(answer, Duration.ofNanos(deadlineNanos - reads.clock().nanos()));
+  }
+
+  private <E> CompletableFuture<List<E>> step(List<Key> keys, int limit, Shower<E> shower) {
+    int[] named = new int[keys.size()];
+    Supplier<List<E>> show = () -> show(named, shower);
+    CompletableFuture<Boolean> unlocked = new CompletableFuture<>();
+    CompletableFuture<List<E>> step;
+
+    synchronized (this) {
+      if (ended) {
+        throw new IllegalStateException("a snapshot may be used only until its function has ended");
+      }
+      Failure tooMany = ifTooMany(keys, limit);
+      if (tooMany != null) {
+        return CompletableFuture.failedFuture(tooMany.toReadException());
+      }
+      for (int index = 0; index < named.length; index++) {
+        named[index] = slotOf(keys.get(index));
+        asked.set(named[index]);
+      }
+      Key[] fresh = unread.toArray(NO_KEYS);
+      // After a failed step the set is in no known state, and all later steps fail with it.
+      if (lastStep.isDone() || fresh.length == 0) {
+        step =
+            CompletableFuture.allOf(lastStep, unlocked)
+                .thenCompose(none -> prove(fresh, null, show));
+      } else {
+        CompletableFuture<ReadSet> ahead =
+            unlocked.thenCompose(now -> begin(query(newSet(fresh), this::keepAhead), fresh));
+        step =
+            CompletableFuture.allOf(lastStep, ahead)
+                .thenCompose(none -> prove(fresh, ahead.join(), show));
+      }
+      lastStep = step;
+      unread.clear();
+    }
+    unlocked.complete(true); // A step can run the caller's code.
+    return new LoopFuture<List<E>>().completedBy(reads.loop()).following(step);
+  }
+
+  private @Nullable Failure ifTooMany(List<Key> keys, int limit) {
+    Failure inThisStep = Failure.ifTooManyKeys(keys.size(), limit);
+    if (inThisStep != null || slots.size() + keys.size() <= MAX_KEYS) {
+      return inThisStep;
+    }
+    long more = keys.stream().distinct().filter(key -> !wasAsked(key)).count();
+    return Failure.ifTooManyKeys(asked.cardinality() + (int) more, MAX_KEYS);
+  }
+
+  private boolean wasAsked(Key key) {
+    Integer slot = slots.get(key);
+    return slot != null && asked.get(slot);
+  }
+
+  private int slotOf(Key key) {
+    Integer known = slots.get(key);
+    if (known != null) {
+      return known;
+    }
+    // In this order, a failed allocation can only leave a key to be read twice.
+    unread.add(key);
+    int slot = slotCount++;
+    slots.put(key, slot);
+    return slot;
+  }
+
+  private ReadSet keepAhead(ReadSet own) {
+    if (bytesAhead.addAndGet(own.heldBytes()) > client.maxGatheredBytes()) {
+      throw Failure.tooManyBytes(client.maxGatheredBytes()).toReadException();
+    }
+    own.keepAll();
+    return own;
+  }
+
+  private <R> CompletableFuture<R> prove(Key[] fresh, @Nullable ReadSet ahead, Supplier<R> show) {
+    if (fresh.length == 0) {
+      return CompletableFuture.completedFuture(show.get());
+    }
+    set.add(fresh);
+    Query<R> query = query(set, same -> show.get());
+    if (ahead == null) {
+      return begin(query, fresh);
+    }
+    set.adopt(ahead);
+    query.skipCopies(reads.clock().nanos());
+    return client.submit(query);
+  }
+
+  private <R> Query<R> query(ReadSet of, Function<ReadSet, R> result) {
+    Query<R> query = new Query<>(reads, of, result, pauses, deadlineNanos);
+    query.fromOutside = fromOutside;
+    return query;
+  }
+
+  private <R> CompletableFuture<R> begin(Query<R> query, Key[] fresh) {
+    long nowMillis = reads.clock().wallMillis();
+    return client.read(query, fresh, reads.clock().nanos(), nowMillis);
+  }
+
+  private <E> List<E> show(int[] named, Shower<E> shower) {
+    if (set.isContradicted()) {
+      contradicted = true;
+      throw CONTRADICTED.toReadException();
+    }
+    set.keepAll();
+    List<E> answers = new ArrayList<>(named.length);
+    for (int slot : named) {
+      set.markShown(slot);
+      answers.add(shower.show(slot, answers.size()));
+    }
+    return answers;
+  }
+
+  /** Says whether what the function made of this run stands. */
+  synchronized boolean end() {
+    ended = true;
+    return !contradicted;
+  }
+
+  synchronized List<Key> asked() {
+    return slots.keySet().stream().filter(this::wasAsked).toList();
+  }
+}

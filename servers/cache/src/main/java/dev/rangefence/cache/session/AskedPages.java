@@ -1,0 +1,91 @@
+package dev.rangefence.cache.session;
+
+import dev.rangefence.cache.keys.Decline;
+import dev.rangefence.cache.keys.PageReader;
+import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.cache.session.ReadCall.Miss;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.PageValue;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.store.KeyPage;
+import dev.rangefence.store.Stored;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of a read that stand for pages. Only its prefix's loop can read a page, so each goes the
+ * way of a miss, and comes back as a value with its digest for a version (R7).
+ */
+final class AskedPages {
+  static final AskedPages NONE = new AskedPages(0, false, 0);
+
+  private final long secret;
+  private final boolean wantsAges;
+  private final @Nullable PageRequest[] byIndex;
+  private int count;
+
+  private AskedPages(long secret, boolean wantsAges, int keys) {
+    this.secret = secret;
+    this.wantsAges = wantsAges;
+    this.byIndex = new PageRequest[keys];
+  }
+
+  AskedPages(Request.ReadWithPages request) {
+    this(request.secret(), request.wantsAges(), request.read().asks().size());
+    for (Request.PageAsk page : request.pages()) {
+      count += isAt(page.index()) ? 0 : 1;
+      byIndex[page.index()] = page.in(request.read());
+    }
+  }
+
+  int count() {
+    return count;
+  }
+
+  boolean isAt(int index) {
+    return index < byIndex.length && byIndex[index] != null;
+  }
+
+  static List<Reply.ListedKey> rowsOf(KeyPage page) {
+    return page.entries().stream()
+        .map(row -> new Reply.ListedKey(row.key(), row.version()))
+        .toList();
+  }
+
+  void list(int index, Shards shards, Miss miss) {
+    PageRequest request = Objects.requireNonNull(byIndex[index]);
+    shards.list(
+        request,
+        new PageReader() {
+          @Override
+          public boolean wantsAge() {
+            return wantsAges;
+          }
+
+          @Override
+          public boolean wantsLease() {
+            return miss.wantsLease();
+          }
+
+          @Override
+          public void mayLeaseWhile(BooleanSupplier offerStands) {
+            miss.mayLeaseWhile(offerStands);
+          }
+
+          @Override
+          public void found(KeyPage page, long sinceNanos) {
+            Bytes value = PageValue.of(request.prefix(), rowsOf(page), page.more());
+            miss.found(new Stored(PageValue.digest(value, secret), value), sinceNanos);
+          }
+
+          @Override
+          public void declined(Decline why) {
+            miss.declined(why);
+          }
+        });
+  }
+}
