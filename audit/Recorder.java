@@ -80,8 +80,7 @@ public final class Recorder {
         storms.start(load, 1);
         storms.overlap(load);
       }
-      // A server keeps up bursts only if each gathers 32 writes.
-      case "bursts" -> new Storms(caller, address).start(load, 4);
+      case "contended" -> new Storms(caller, address).start(load, 4);
       case "surge" -> Storms.surge(caller, address);
       case "sweep" -> Storms.sweep(caller, address);
       case "users" -> new Users(caller, address, portOf(args[3])).start(load);

@@ -1,5 +1,6 @@
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Copies;
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.time.Duration;
@@ -7,33 +8,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Load that is too heavy to last for a whole run. */
 final class Storms {
   private static final int KEYS = 48;
-  private static final int BURST_PERIOD_MILLIS = 128;
   private static final int SURGE_WRITES = 40_000;
   private static final int SWEEP_WRITES = 5000;
 
-  /** Recent commits, by the quarter of the bursts' period in which they were answered. */
-  private final AtomicIntegerArray quarters = new AtomicIntegerArray(4);
-
+  private final AtomicLong counted = new AtomicLong();
+  private final RangefenceClient client;
   private final Caller caller;
 
   Storms(Caller caller, String seeds) {
-    this.caller =
-        caller.as(
-            caller.name(), new Library(Access.SHOP.builder(seeds).copies(Copies.NONE).build()));
+    this.client = Access.SHOP.builder(seeds).copies(Copies.NONE).build();
+    this.caller = caller.as(caller.name(), new Library(client));
   }
 
   /** Each key is written without a pause, so that most reads need several rounds. */
   void start(Load load, int writersPerKey) {
     for (String key : Load.keys("storm", 0, KEYS)) {
-      load.repeat(writersPerKey, 1, () -> write(key));
+      load.repeat(writersPerKey, 1, () -> caller.put(key));
     }
     load.repeat(64, 4, () -> caller.read(Load.keys("storm", Load.random(KEYS - 5), 6)));
-    load.repeat(1, 1000, this::countBursts);
+    load.repeat(1, 1000, this::countFurtherRounds);
   }
 
   /**
@@ -53,16 +51,9 @@ final class Storms {
     load.repeat(2, 4, () -> caller.read(pair));
   }
 
-  private void write(String key) {
-    if (caller.put(key).equals("ok")) {
-      quarters.incrementAndGet((int) (System.currentTimeMillis() % BURST_PERIOD_MILLIS / 32));
-    }
-  }
-
-  private void countBursts() {
-    int first = quarters.getAndSet(0, 0);
-    int others = quarters.getAndSet(1, 0) + quarters.getAndSet(2, 0) + quarters.getAndSet(3, 0);
-    Caller.count("writes that left in bursts", first > 4 * KEYS && first > others ? first : 0);
+  private void countFurtherRounds() {
+    long total = client.stats().secondRounds();
+    Caller.count("contended reads with further rounds", total - counted.getAndSet(total));
   }
 
   /** Sends more writes at once than can commit in time. */

@@ -106,14 +106,14 @@ def one_instant(ops, _):
                    [read for read in reads if instants.spans_two_instants(read, lifetimes)])
 
 
-def in_bursts(ops, events):
-    """Promise 5: reads are of one instant while contended writes leave in bursts"""
-    reads = [read for read in whole_reads(ops) if read[0].door == "bursts"]
+def under_contention(ops, events):
+    """Promise 5: reads are of one instant while writes keep spoiling them"""
+    reads = [read for read in whole_reads(ops) if read[0].door == "contended"]
     lifetimes = instants.lifetimes(ops)
-    bunched = counted(events)["writes that left in bursts"]
-    return (f"{len(reads)} reads, {bunched} writes in bursts",
+    repeated = counted(events)["contended reads with further rounds"]
+    return (f"{len(reads)} reads, {repeated} with further rounds",
             [read for read in reads if instants.spans_two_instants(read, lifetimes)]
-            + ([] if bunched else ["not exercised"]))
+            + ([] if repeated else ["not exercised"]))
 
 
 def backups_of_one_instant(ops, _):
@@ -435,7 +435,7 @@ CHECKS = (linearizable, applied_once, versions_differ, one_instant, whole_batche
           pipeline_stalled, in_order, paused_holder, closed_client, leases_given_back, exit_codes,
           without_controllers, rejoined, fell_back, swept, whole_pairs,
           backups_of_one_instant, restored, inherited, exercised)
-CHECKS_OF_BURSTS = (linearizable, applied_once, versions_differ, in_bursts)
+CHECKS_OF_CONTENTION = (linearizable, applied_once, versions_differ, under_contention)
 CHECKS_OF_DEPLOYMENTS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner,
                          older_disks, back_in_time, unnoticed, gateway_answers, gateway_pipelines, in_order,
                          closed_client, exit_codes, backups_of_one_instant, restored, only_with_rights, revoked,
@@ -495,7 +495,7 @@ def main(folder):
     print(len(ops), "operations, counting each key of a read")
     for (door, kind), group in sorted(grouped(ops, lambda op: (op.door, op.kind)).items()):
         print(f"  {door} {kind}:", dict(Counter(op.outcome for op in group).most_common()))
-    checks = CHECKS_OF_BURSTS if named(events, "bursts") else CHECKS
+    checks = CHECKS_OF_CONTENTION if named(events, "contended") else CHECKS
     checks = CHECKS_OF_DEPLOYMENTS if named(events, "deployed") else checks
     if named(events, "short"):
         checks = [check for check in checks if check not in NOT_IN_SHORT_RUNS]

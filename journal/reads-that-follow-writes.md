@@ -1,5 +1,7 @@
 # When the most read keys are the most written
 
+Status: the bursts (S7) have been [removed](spells-of-writes.md).
+
 ## The problem
 
 On `contended` we had 0.70 times memcached's queries per core, and a p99 of 75 ms against its 2.2. The aim is 1.2 times, within 1 ms of its p99.

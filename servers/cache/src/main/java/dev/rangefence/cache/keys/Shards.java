@@ -51,16 +51,12 @@ public final class Shards {
   private final MemoryBudget lateValues = MemoryBudget.partOfHeap(16);
   private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(32);
   private final WriteGate writeGate;
-  private final Contention contention;
-  private final List<WriteTurns> turns;
 
   public Shards(
       Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
     this.shared = shared;
     this.writeGate = new WriteGate(shared.clock().nanos());
     this.windows = new ReadWindows(shared.clock());
-    this.contention = new Contention(shared.clock(), loops.size());
-    this.turns = loops.stream().map(loop -> new WriteTurns(loop, contention)).toList();
     ListingMemory listingMemory = new ListingMemory(listingBytes);
     for (Loop loop : loops) {
       shards.add(
@@ -171,9 +167,7 @@ public final class Shards {
           onReply.accept(reply);
         };
     Shard shard = shards.get(numberOf(position));
-    WriteTurns itsTurns = turns.get(numberOf(position));
-    Runnable accept =
-        () -> itsTurns.pass(position, () -> shard.writes().accept(write, byLoader, counted));
+    Runnable accept = () -> shard.writes().accept(write, byLoader, counted);
     if (!shared.pauses().holds(write.transaction(), Stage.ARRIVED, shard.loop(), accept)) {
       shard.loop().execute(accept);
     }
@@ -182,11 +176,6 @@ public final class Shards {
   /** What a write counts as in the server's load, in hits. */
   public static int loadOf(Transaction transaction) {
     return WRITE_LOAD + transaction.parts() - 1;
-  }
-
-  /** A reader has asked for a pause at these positions (S7). */
-  public void notePause(long[] positions) {
-    contention.notePause(positions);
   }
 
   /** The store that belongs to {@code loop}, which must be one of the server's. */

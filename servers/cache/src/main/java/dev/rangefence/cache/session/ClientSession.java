@@ -16,7 +16,6 @@ import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
-import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats;
@@ -30,7 +29,6 @@ import dev.rangefence.store.Page;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client's link, on that link's loop. */
@@ -139,9 +137,9 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Relay(Address owner) -> relay(call, owner);
       case Request.Ping _ -> pong(call);
       case Request.Recalled(long number) -> holder.completeRecalls(number);
-      case Request.Pause pause -> pause(pause, permission.scope());
+      case Request.Pause pause -> pauses.pause(pause, permission.scope());
       case Request.PauseWithin(List<Bytes> prefixes, Request.Pause pause) ->
-          pause(pause, new KeyScope.Fixed(prefixes));
+          pauses.pause(pause, new KeyScope.Fixed(prefixes));
       case Request.RelayPause(Request.Pause pause) ->
           relayedPauses.pause(pause, permission.scope());
       case Request.Complaint complaint -> complain(complaint);
@@ -159,13 +157,6 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Stats _ ->
           stats.gather().thenAcceptAsync(all -> sendStats(call, all), link.loop());
     }
-  }
-
-  private void pause(Request.Pause pause, Predicate<Key> keys) {
-    if (Peer.coversAll(keys)) {
-      shards.notePause(pause.positions()); // Bursts hold every key at a position.
-    }
-    pauses.pause(pause, keys);
   }
 
   private void endPauses() {
