@@ -1,5 +1,9 @@
 package dev.rangefence.cluster;
 
+import static java.util.Objects.requireNonNull;
+import java.nio.file.Files;
+import java.net.URI;
+import java.net.URL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -12,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 
 /** Starts other JVMs on this one's Java and classes, with the options that the launcher uses. */
@@ -62,10 +65,11 @@ public final class JavaCommand {
    * Under Maven those jars do not lie side by side.
    */
   private static String serversClassPath() {
-    File jar =
-        FileUtils.toFile(ServerMain.class.getProtectionDomain().getCodeSource().getLocation());
-    return new File(jar.getParentFile(), "rangefence.jar").exists()
-        ? jar.getPath()
+    // A class has no code source if it comes from an archive that was moved with its jars.
+    URL classFile = requireNonNull(ServerMain.class.getResource("ServerMain.class"));
+    Path jar = Path.of(URI.create(classFile.toString().replaceAll("^jar:|!/[^!]*$", "")));
+    return Files.exists(jar.resolveSibling("rangefence.jar"))
+        ? jar.toString()
         : absoluteClassPath();
   }
 
