@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.Properties;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
@@ -41,7 +42,7 @@ record Access(Security security, SocketFactory sockets, Login login) {
   }
 
   ClientBuilder builder(String seeds) {
-    return RangefenceClient.builder(seeds).security(security);
+    return RangefenceClient.builder(seeds).security(security).warmUp(Duration.ZERO);
   }
 
   private static SocketFactory trusting(Path authority)

@@ -21,4 +21,7 @@ public sealed interface CacheMessage permits Request, Reply {
               Role.CACHE,
               Role.CONTROLLER)
           .servedBy(Role.CACHE);
+
+  /** The same messages with made-up answers, on which a new client has its code compiled. */
+  Protocol<CacheMessage> REHEARSAL = PROTOCOL.named("cache-rehearsal");
 }

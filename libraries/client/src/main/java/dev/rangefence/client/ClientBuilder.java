@@ -13,6 +13,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up a {@link RangefenceClient}. Each call of {@link #build} makes a separate client. */
@@ -22,6 +24,12 @@ public final class ClientBuilder {
 
   /** The heap that a client's copies may take unless told otherwise. */
   public static final long DEFAULT_COPY_MEMORY_BYTES = 64 << 20;
+
+  private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(3);
+  private static final long REHEARSAL_COPY_BYTES = 2 << 20;
+
+  /** Compiled code serves all of a JVM's clients, so only the first rehearses. */
+  private static @Nullable CompletableFuture<Void> rehearsal;
 
   private final List<Address> seeds;
   private Identity identity = Identity.client("client");
@@ -36,6 +44,7 @@ public final class ClientBuilder {
   private boolean followsSuccessor = true;
   private @Nullable Loop loop;
   private @Nullable Network network;
+  private @Nullable Duration warmUp;
 
   ClientBuilder(List<Address> seeds) {
     if (seeds.isEmpty()) {
@@ -151,10 +160,23 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * The most that {@link RangefenceClient#ready} may spend on opening links and on having the JVM
+   * compile the client. The default is 3 s, or zero with a {@link #network} of your own. Zero suits
+   * a program that makes few calls.
+   */
+  public ClientBuilder warmUp(Duration limit) {
+    if (limit.isNegative()) {
+      throw new IllegalArgumentException("a warm-up cannot take " + limit);
+    }
+    warmUp = limit;
+    return this;
+  }
+
   /** Connects in the background: see {@link RangefenceClient#ready}. */
   public RangefenceClient build() {
-    ClientSettings settings = settings(1);
     Network links = links();
+    ClientSettings settings = settings(1, links);
     if (loop != null) {
       return new RoutingClient(settings, links, loop, () -> {});
     }
@@ -168,14 +190,17 @@ public final class ClientBuilder {
    * all before the loops.
    */
   public List<RangefenceClient> buildOnEach(List<Loop> loops) {
-    return RoutingClient.sharingCopies(settings(Math.max(1, loops.size())), links(), loops);
+    Network links = links();
+    return RoutingClient.sharingCopies(settings(Math.max(1, loops.size()), links), links, loops);
   }
 
   static RangefenceClient observe(RangefenceClient client, CallListener listener) {
     return new ObservedClient(client, listener, System::nanoTime);
   }
 
-  private ClientSettings settings(int clients) {
+  private ClientSettings settings(int clients, Network links) {
+    Duration usualWarmUp = network == null ? DEFAULT_WARM_UP : Duration.ZERO;
+    Copies kinds = copies;
     return new ClientSettings(
         seeds,
         readTimeout,
@@ -183,7 +208,27 @@ public final class ClientBuilder {
         copies,
         copyMemoryBytes / clients,
         readMemoryBytes / clients,
-        new SecureRandom().nextLong());
+        new SecureRandom().nextLong(),
+        new WarmUp.Plan(
+            warmUp == null ? usualWarmUp : warmUp, servers -> rehearseOnce(links, servers, kinds)));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for the scratch client to close.
+  private static synchronized CompletableFuture<Void> rehearseOnce(
+      Network links, List<Address> servers, Copies copies) {
+    if (rehearsal == null) {
+      RangefenceClient scratch =
+          new ClientBuilder(servers.subList(0, 1))
+              .name("rehearsal")
+              .network(Rehearsal.toStandIns(links, servers, ThreadLocalRandom.current().nextInt()))
+              .copies(copies)
+              .copyMemoryBytes(REHEARSAL_COPY_BYTES)
+              .build();
+      Loops caller = new Loops("rangefence-rehearsal-caller", 1);
+      rehearsal = Rehearsal.start(scratch, caller.next());
+      rehearsal.thenRunAsync(scratch::close, caller.next()).whenComplete((a, b) -> caller.close());
+    }
+    return rehearsal;
   }
 
   private Network links() {

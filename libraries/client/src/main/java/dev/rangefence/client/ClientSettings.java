@@ -17,4 +17,5 @@ record ClientSettings(
     Copies copies,
     long copyMemoryBytes,
     long maxGatheredBytes,
-    long pageSecret) {}
+    long pageSecret,
+    WarmUp.Plan warmUp) {}

@@ -320,6 +320,9 @@ public interface RangefenceClient extends AutoCloseable {
    * Completes once the client knows the cluster's ranges, and fails with a {@link ReadException} if
    * that takes longer than a read may. Operations wait for this by themselves; call it to fail
    * early on a wrong address or wrong credentials.
+   *
+   * <p>Before it completes, it also {@linkplain ClientBuilder#warmUp warms the client up}, so that
+   * the first calls are nearly as quick as later ones.
    */
   CompletableFuture<Void> ready();
 

@@ -336,7 +336,15 @@ final class RoutingClient implements RangefenceClient {
             }
           }
         };
-    return submit(mapKnown).thenAccept(known -> {});
+    return submit(mapKnown).thenCompose(known -> warmUp()).thenAccept(warm -> {});
+  }
+
+  private CompletableFuture<Boolean> warmUp() {
+    WarmUp.Plan plan = settings.warmUp();
+    long endNanos = after(clock.nanos(), plan.limit());
+    return plan.limit().isZero()
+        ? CompletableFuture.completedFuture(true)
+        : submit(new WarmUp(plan, loop, router, endNanos, after(endNanos, readTimeout())));
   }
 
   @Override

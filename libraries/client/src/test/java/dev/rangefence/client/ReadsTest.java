@@ -504,7 +504,14 @@ class ReadsTest {
   void aReadWhoseValuesWouldFillTheHeapFailsAlone() {
     ClientSettings tenBytes =
         new ClientSettings(
-            List.of(SimWorld.addressOf("a")), ofSeconds(5), ofSeconds(5), Copies.NONE, 0, 10, 0);
+            List.of(SimWorld.addressOf("a")),
+            ofSeconds(5),
+            ofSeconds(5),
+            Copies.NONE,
+            0,
+            10,
+            0,
+            WarmUp.Plan.NONE);
     RangefenceClient small = new RoutingClient(tenBytes, cluster.app, cluster.app.loop(), () -> {});
 
     assertThat(failureOf(small.getAllAsync(Collections.nCopies(9, Y))).reason())

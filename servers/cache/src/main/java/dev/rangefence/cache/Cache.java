@@ -16,6 +16,7 @@ import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.cache.session.ClientSession;
 import dev.rangefence.cache.session.MapWatchers;
+import dev.rangefence.cache.session.StandIn;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.cache.stats.Latencies;
 import dev.rangefence.cache.stats.ReadSamples;
@@ -112,6 +113,7 @@ public final class Cache {
         loops,
         link ->
             new ClientSession(link, network, cache.shared, cache.shards, cache.watchers, stats));
+    server.serve(CacheMessage.REHEARSAL, loops, StandIn::new);
     server.serve(HandoverMessage.PROTOCOL, List.of(cache.firstLoop), cache.donor::accept);
     ownership.start(cache.new Changes());
     return cache;

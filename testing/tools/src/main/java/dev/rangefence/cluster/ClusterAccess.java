@@ -136,7 +136,8 @@ public final class ClusterAccess implements AutoCloseable {
   }
 
   private ClientBuilder clientBuilder(List<Address> seeds) {
-    ClientBuilder builder = RangefenceClient.builder(seeds).security(security);
+    ClientBuilder builder =
+        RangefenceClient.builder(seeds).security(security).warmUp(Duration.ZERO);
     ClusterId id = network.affiliation().id();
     return id == null ? builder : builder.clusterId(id.toString());
   }

@@ -1,16 +1,16 @@
 package dev.rangefence.cluster;
 
-import static java.util.Objects.requireNonNull;
-import java.nio.file.Files;
-import java.net.URI;
-import java.net.URL;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.rangefence.launcher.ServerMain;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.URL;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

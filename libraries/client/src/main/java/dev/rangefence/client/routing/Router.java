@@ -117,6 +117,17 @@ public final class Router implements ConnectionListener {
     return !map().servers().isEmpty();
   }
 
+  /** Opens a link to each server that has none, and says whether all have opened or failed. */
+  public boolean openLinks() {
+    boolean settled = true;
+    for (CacheServer server : map().servers()) {
+      Connection connection = connections.to(server);
+      connection.watch();
+      settled &= connection.works() || connection.problem() != null;
+    }
+    return settled;
+  }
+
   /** Returns the key's owner, on any thread. */
   public @Nullable CacheServer locate(Key key) {
     maps.refreshSoon();

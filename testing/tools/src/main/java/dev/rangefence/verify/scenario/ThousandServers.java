@@ -151,7 +151,12 @@ final class ThousandServers implements Scenario {
       String name = "onlooker-" + i;
       List<Address> seeds = Stream.generate(() -> run.anyOf(servers)).limit(3).toList();
       RangefenceClient client =
-          run.keep(RangefenceClient.builder(seeds).name(name).loop(loops.next()).build());
+          run.keep(
+              RangefenceClient.builder(seeds)
+                  .name(name)
+                  .warmUp(Duration.ZERO)
+                  .loop(loops.next())
+                  .build());
       client.ready().join();
       RecordedClient sender = new RecordedClient(name, client, run.recorder());
       List<Key> keys =
