@@ -59,7 +59,7 @@ public final class Converters {
   public static final class Size implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
-      String plain = text.strip().replaceFirst("(?i)(?<=[kmgt])ib$|b$", "");
+      String plain = text.strip().replaceFirst("(?i)(?<=[kmgt])ib?$|b$", "");
       return quantity(text, plain, BYTES, "a size such as 512m or 10g");
     }
   }

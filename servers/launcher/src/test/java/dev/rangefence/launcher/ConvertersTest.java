@@ -15,7 +15,7 @@ class ConvertersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4096,4096", "64k,65536", "512MB,536870912", "1.5 GiB,1610612736"})
+  @CsvSource({"4096,4096", "64k,65536", "512MB,536870912", "1.5 GiB,1610612736", "2Gi,2147483648"})
   void sizes(String text, long bytes) {
     assertThat(new Converters.Size().convert(text)).isEqualTo(bytes);
   }
