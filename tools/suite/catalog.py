@@ -69,13 +69,17 @@ BESIDE_THE_BUILD = [
     ),
     linter("shell", "shellcheck", r"git grep -lE '^#!.*\b(ba)?sh\b' | xargs shellcheck -x"),
     linter("python", "ruff", "ruff check --no-cache && ruff format --no-cache --diff"),
-    linter("javascript", "biome", f"{FILES} '*.js' | xargs -0 biome lint --error-on-warnings"),
+    linter("python-types", "mypy", "cd libraries/python && mypy --cache-dir=/dev/null"),
+    linter("javascript", "biome", f"{FILES} '*.[jt]s' | xargs -0 biome lint --error-on-warnings"),
     linter("c", "cc", f"{FILES} '*.c' | xargs -0 cc -fsyntax-only -Wall -Wextra -Werror"),
     Job("models", [*LAST, "model/check"], needs="spin"),
     Job("runner", ["python3", "-B", "-m", "unittest", "suite.test_runner"]),
 ]
 
 AUDIT = Job("audit", ["audit/run", "replicated", "--short"], cores=8)
+
+# Building the Node package checks its types.
+CLIENTS = Job("clients", ["libraries/test-clients"], cores=4, needs="pyproject-build")
 
 
 @dataclass
@@ -87,7 +91,7 @@ class Tests:
 
 def find_tests() -> Tests:
     """Needs the build."""
-    tests = Tests(units=[CLASS_ARCHIVES], real_time=[AUDIT])
+    tests = Tests(units=[CLASS_ARCHIVES], real_time=[AUDIT, CLIENTS])
     for module in modules.read(EFFECTIVE_POMS):
         for test_class in module.test_classes():
             java = module.java(test_class)

@@ -117,6 +117,19 @@ class RevocationTest implements Accounts {
   }
 
   @Test
+  void aTokenOfAnEarlierStepGrantsNoRight() {
+    String reply = rig.sendRaw(Rig.wireOf("RF.STEP 0 GET {t}hr/k"));
+    String token = reply.substring("*3\r\n$43\r\n".length()).substring(0, 43);
+    String next = Rig.encode("RF.STEP", token, "GET", "{t}sales/k");
+    assertThat(rig.send(next)).startsWith("*3|");
+
+    mayUseHr = false;
+    assertThat(rig.send(next)).startsWith("-NOPERM");
+    assertThat(rig.ask("RF.READ GET {t}sales/k LIST {t}")).startsWith("-NOPERM");
+    assertThat(rig.ask("RF.READ GET {t}sales/k LIST {t}sales/")).startsWith("*2|");
+  }
+
+  @Test
   void aUserWhoKeepsItsRightsMayLogInAgainMeanwhile() {
     rig.ask("MULTI", "SET {t}sales/k v", "AUTH ada new");
     mayUseHr = false;

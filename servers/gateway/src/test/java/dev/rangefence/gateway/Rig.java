@@ -111,21 +111,30 @@ final class Rig implements Clock {
   }
 
   String send(String wire) {
+    return sendRaw(wire).replace("\r\n", "|");
+  }
+
+  /** As {@link #send}, but leaves the ends of lines as they are. */
+  String sendRaw(String wire) {
     if (channel.isOpen()) {
       channel.writeInbound(Unpooled.wrappedBuffer(wire.getBytes(ISO_8859_1)));
     }
-    return replies();
+    return rawReplies();
   }
 
   /** What has been sent since the last call, with each line's end as a bar. */
   String replies() {
+    return rawReplies().replace("\r\n", "|");
+  }
+
+  private String rawReplies() {
     channel.runPendingTasks();
     StringBuilder text = new StringBuilder();
     for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
       text.append(part.toString(ISO_8859_1));
       part.release();
     }
-    return text.toString().replace("\r\n", "|");
+    return text.toString();
   }
 
   /** Lets the held operation at {@code index} end, after {@code time} has passed. */

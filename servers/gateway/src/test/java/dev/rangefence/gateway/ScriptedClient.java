@@ -165,17 +165,14 @@ final class ScriptedClient implements RangefenceClient {
 
   @Override
   public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
-    return run(
-        timeout,
-        () ->
-            new Listing(
-                cursor,
-                table.keySet().stream()
-                    .filter(cursor.prefix()::matches)
-                    .sorted()
-                    .map(key -> new Listing.Item(key, find(key).version()))
-                    .toList(),
-                false));
+    return run(timeout, () -> pageAt(cursor));
+  }
+
+  private Listing pageAt(ListCursor cursor) {
+    List<Key> keys = table.keySet().stream().filter(cursor.prefix()::matches).sorted().toList();
+    var items = keys.stream().map(key -> new Listing.Item(key, find(key).version())).toList();
+    Listing page = new Listing(cursor, items, false);
+    return cursor.bringsValues() ? page.withValues(keys.stream().map(this::find).toList()) : page;
   }
 
   @Override

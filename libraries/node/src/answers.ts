@@ -1,0 +1,75 @@
+/** Text is sent as UTF-8. */
+export type Key = string | Buffer;
+
+/** Names one state of a key, with a value or without. Every write of the key ends it for good. */
+export type Version = string;
+
+/** A key's value, or null, and its version. */
+export interface Entry {
+  readonly value: Buffer | null;
+  readonly version: Version;
+}
+
+/** @internal The digest, the keys, and their versions and values if those were asked for. */
+export type ListReply = [Buffer, Buffer[], Buffer[] | null, Buffer[] | null];
+
+/** @internal */
+export function toBytes(text: Key): Buffer {
+  if (Buffer.isBuffer(text)) {
+    return text;
+  } else if (typeof text !== "string") {
+    throw new TypeError(`expected a string or a Buffer, not ${typeof text}`);
+  } else if (!text.isWellFormed()) {
+    // All such halves would become one character, and different keys the same.
+    throw new TypeError("the text has half of a surrogate pair");
+  }
+  return Buffer.from(text);
+}
+
+/** All keys under a prefix, in the order of their bytes. */
+export class Listing {
+  readonly prefix: Buffer;
+
+  /** Stands for these keys and their versions. */
+  readonly digest: string;
+
+  /** The keys as bytes, for those that are not UTF-8. */
+  readonly rawKeys: readonly Buffer[];
+
+  readonly #reply: ListReply;
+
+  /** @internal */
+  constructor(prefix: Buffer, reply: ListReply) {
+    this.prefix = prefix;
+    this.digest = reply[0].toString();
+    this.rawKeys = reply[1];
+    this.#reply = reply;
+  }
+
+  /** Throws a TypeError if a key is not UTF-8. So do `names` and `entries`. */
+  get keys(): string[] {
+    return this.#textsFrom(0);
+  }
+
+  /** The keys without the prefix. */
+  get names(): string[] {
+    return this.#textsFrom(this.prefix.length);
+  }
+
+  /** Each key's value and version, if the listing was read with values. */
+  get entries(): Map<string, Entry> {
+    const [, , versions, values] = this.#reply;
+    if (versions === null || values === null) {
+      throw new TypeError("this listing has only keys: read it with { values: true }");
+    }
+    return new Map(
+      this.keys.map((key, i) => [key, { value: values[i], version: versions[i].toString() }]),
+    );
+  }
+
+  #textsFrom(start: number): string[] {
+    return this.rawKeys.map((key) => UTF_8.decode(key.subarray(start)));
+  }
+}
+
+const UTF_8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });

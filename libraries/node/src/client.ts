@@ -1,0 +1,118 @@
+import {
+  ClientClosedError,
+  ClientOfflineError,
+  ErrorReply,
+  RESP_TYPES,
+  TimeoutError,
+} from "redis";
+import { type Key, toBytes, type Version } from "./answers.js";
+import type { Batch, Condition } from "./batch.js";
+import {
+  ConflictError,
+  ReadError,
+  RefusedError,
+  UnknownOutcomeError,
+  type WriteError,
+} from "./errors.js";
+import { type Answers, type Clause, distinct, Reader } from "./reader.js";
+import { CLAUSES_IN_A_COMMAND, readInSteps } from "./snapshot.js";
+
+/** A client or a pool of node-redis. */
+export interface Redis {
+  sendCommand(words: Key[], options: object): Promise<unknown>;
+}
+
+const AS_BYTES = { [RESP_TYPES.BLOB_STRING]: Buffer };
+
+/** The errors with which node-redis says that it never sent a command. It sends none twice. */
+const UNSENT = [ClientClosedError, ClientOfflineError, TimeoutError];
+
+function outcomeOf(cause: Error): typeof WriteError {
+  if (!(cause instanceof ErrorReply)) {
+    return UNSENT.some((kind) => cause instanceof kind) ? RefusedError : UnknownOutcomeError;
+  } else if (cause.message.startsWith("CONFLICT ")) {
+    return ConflictError;
+  }
+  return cause.message.startsWith("UNKNOWN ") ? UnknownOutcomeError : RefusedError;
+}
+
+/**
+ * The address, TLS and login are those of `redis`.
+ *
+ * A read that fails rejects with a ReadError. A write resolves only if it has committed, and
+ * otherwise rejects with a ConflictError, a RefusedError or an UnknownOutcomeError.
+ */
+export class Client extends Reader {
+  readonly #redis: Redis;
+  readonly #timeout: number;
+
+  /** `timeout` limits each call, in milliseconds. A pool has its own limit for a connection. */
+  constructor(redis: Redis, { timeout = 5000 }: { timeout?: number } = {}) {
+    super();
+    if (!(timeout > 0 && Number.isFinite(timeout))) {
+      throw new RangeError("the timeout must be a positive number of milliseconds");
+    }
+    this.#redis = redis;
+    this.#timeout = timeout;
+  }
+
+  /**
+   * Runs a function whose reads are all as of one instant during this call. The function runs
+   * again if something that it has read changes meanwhile, so it must have no other effect.
+   */
+  snapshot<T>(reader: (view: Reader) => Promise<T>): Promise<T> {
+    const deadline = performance.now() + this.#timeout;
+    return readInSteps((words) => this.#read(words, deadline - performance.now()), reader);
+  }
+
+  /** Sets a key that still has the version that was read, and gives its new one. */
+  put(key: Key, value: string | Buffer, { ifVersion }: Condition): Promise<Version> {
+    return this.#write(["RF.CAS", key, ifVersion, value]);
+  }
+
+  async delete(key: Key, { ifVersion }: Condition): Promise<void> {
+    await this.#write(["RF.CAD", key, ifVersion]);
+  }
+
+  /** Gives the new version of the keys that it sets, or null if it only checks. */
+  async commit(batch: Batch): Promise<Version | null> {
+    const reply = await this.#write(["RF.BATCH", ...batch.words]);
+    return reply === "OK" ? null : reply;
+  }
+
+  /** @internal */
+  protected async answer(clauses: Clause[]): Promise<Answers> {
+    const asked = distinct(clauses);
+    if (asked.length > CLAUSES_IN_A_COMMAND) {
+      throw new ReadError(`too many keys; outside a snapshot the limit is ${CLAUSES_IN_A_COMMAND}`);
+    }
+    const command = ["RF.READ", ...asked.flatMap(({ words }) => words)];
+    const answers = asked.length > 0 ? await this.#read(command, this.#timeout) : [];
+    return new Map(asked.map(({ id }, i) => [id, answers[i]]));
+  }
+
+  async #read(words: Key[], timeout: number): Promise<unknown[]> {
+    if (timeout <= 0) {
+      throw new ReadError("the snapshot's time is up");
+    }
+    try {
+      return (await this.#send(words, timeout)) as unknown[];
+    } catch (cause) {
+      throw new ReadError((cause as Error).message, { cause });
+    }
+  }
+
+  async #write(words: Key[]): Promise<string> {
+    const command = words.map(toBytes);
+    try {
+      return String(await this.#send(command, this.#timeout));
+    } catch (cause) {
+      throw new (outcomeOf(cause as Error))((cause as Error).message, { cause });
+    }
+  }
+
+  #send(words: Key[], timeout: number): Promise<unknown> {
+    const options = { typeMapping: AS_BYTES, timeout: Math.ceil(timeout), rejectInFlight: true };
+    return this.#redis.sendCommand(words, options);
+  }
+}

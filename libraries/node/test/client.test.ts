@@ -1,0 +1,170 @@
+import { deepEqual, equal, rejects, throws } from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { type AddressInfo, connect, createServer } from "node:net";
+import { after, type TestContext, test } from "node:test";
+import {
+  Batch,
+  Client,
+  ConflictError,
+  type Key,
+  ReadError,
+  RefusedError,
+  UnknownOutcomeError,
+} from "rangefence";
+import { createClient, createClientPool } from "redis";
+
+const url = process.env.GATEWAY_URL as string;
+const PATIENT = { timeout: 600_000 };
+const pool = createClientPool({ url });
+await pool.connect();
+after(() => pool.destroy());
+const client = new Client(pool, PATIENT);
+
+async function putAll(keys: Key[], value: string | Buffer): Promise<void> {
+  const batch = new Batch();
+  for (const [i, entry] of (await client.getAll(keys)).entries()) {
+    batch.put(keys[i], value, { ifVersion: entry.version });
+  }
+  await client.commit(batch);
+}
+
+/** A client on node-redis's defaults, which never gets the reply to this command. */
+async function losingReplyTo(t: TestContext, command: string, closes: boolean): Promise<Client> {
+  const relay = createServer((near) => {
+    const far = connect(Number(new URL(url).port), new URL(url).hostname);
+    let doomed = false;
+    near.on("data", (data) => {
+      doomed ||= data.includes(command);
+      far.write(data);
+    });
+    far.on("data", (data) => (doomed ? closes && near.destroy() : near.write(data)));
+    near.on("close", () => far.end()).on("error", () => {});
+  }).listen(0, "127.0.0.1");
+  await once(relay, "listening");
+  const redis = createClient({ url: `redis://127.0.0.1:${(relay.address() as AddressInfo).port}` });
+  await redis.on("error", () => {}).connect();
+  t.after(() => {
+    redis.destroy();
+    relay.close();
+  });
+  return new Client(redis, closes ? PATIENT : { timeout: 100 });
+}
+
+test("the README runs", async () => {
+  const blocks = [...readFileSync("README.md", "utf8").matchAll(/```js\n(.*?)```/gs)];
+  execFileSync("node", ["--input-type=module"], { input: blocks.map((it) => it[1]).join("") });
+  equal(String((await client.get("{shop}/owner")).value), "bo");
+});
+
+test("a version holds once", async () => {
+  const absent = await client.get("{once}");
+  const granted = await client.put("{once}", "", { ifVersion: absent.version });
+  const entry = { value: Buffer.alloc(0), version: granted };
+  deepEqual(await client.getAll(["{once}", Buffer.from("{once}")]), [entry, entry]);
+  await client.delete("{once}", { ifVersion: granted });
+  for (const ifVersion of [absent.version, granted]) {
+    await rejects(client.put("{once}", "again", { ifVersion }), ConflictError);
+  }
+  equal((await client.get("{once}")).value, null);
+});
+
+test("any bytes come back", async () => {
+  const key = Buffer.from("{bytes}\xff\r\n\0", "latin1");
+  const value = Buffer.from(Array.from({ length: 256 }, (_, i) => i));
+  await putAll([key, "{bytes}/é "], value);
+  const all = await client.list("{bytes}");
+  deepEqual((await client.get(all.rawKeys[1])).value, value);
+  throws(() => all.keys, TypeError);
+  const texts = await client.list("{bytes}/", { values: true });
+  deepEqual(texts.names, ["é "]);
+  deepEqual(texts.entries.get("{bytes}/é "), await client.get("{bytes}/é "));
+});
+
+test("a batch applies whole or not at all", async () => {
+  const before = await client.list("{batch}/table/");
+  await putAll(["{batch}/table/a"], "1");
+  const { version } = await client.get("{batch}/schema");
+  for (const batch of [new Batch().checkUnchanged(before), new Batch().checkEmpty(before.prefix)]) {
+    batch.put("{batch}/schema", "x", { ifVersion: version });
+    await rejects(client.commit(batch), ConflictError);
+  }
+  equal(await client.commit(new Batch().check("{batch}/schema", version)), null);
+});
+
+test("a long listing comes whole, and can be read in a snapshot", async () => {
+  const keys = Array.from({ length: 2500 }, (_, i) => `{long}${1000 + i}`);
+  for (let start = 0; start < keys.length; start += 500) {
+    await putAll(keys.slice(start, start + 500), String(start));
+  }
+  const found = await client.snapshot(async (view) => view.getAll((await view.list("{long}")).keys));
+  deepEqual(
+    found.map(({ value }) => Number(value)),
+    keys.map((_, i) => i - (i % 500)),
+  );
+  await rejects(client.getAll(keys), /limit is 1024/);
+});
+
+test("a change between steps runs the function again, even if it swallows the error", async () => {
+  let writes = 0;
+  const seen = await client.snapshot(async (view) => {
+    const values: string[] = [];
+    for (const name of "abc") {
+      await putAll(["{steps}a", "{steps}b", "{steps}c"], String(++writes));
+      values.push(await view.get(`{steps}${name}`).then(({ value }) => String(value), String));
+    }
+    return values;
+  });
+  deepEqual(seen.map(Number), [6, 6, 6]);
+});
+
+test("calls side by side share a round trip", async () => {
+  let commands = 0;
+  const counting = new Client({
+    sendCommand: (words, options) => {
+      commands++;
+      return pool.sendCommand(words, options);
+    },
+  });
+  await counting.snapshot((view) =>
+    Promise.all([
+      view.get("{side}a").then(() => view.getAll(["{side}b"])),
+      view.listAll(["{side}/c"]).then(() => view.list("{side}/d")),
+    ]),
+  );
+  equal(commands, 2);
+});
+
+test("a lost reply is unknown, and no conflict", async (t) => {
+  const relayed = await losingReplyTo(t, "RF.CAS", true);
+  const { version } = await relayed.get("{lost}");
+  await rejects(relayed.put("{lost}", "editor", { ifVersion: version }), UnknownOutcomeError);
+  equal(String((await relayed.get("{lost}")).value), "editor");
+});
+
+test("a read that gets no reply ends", async (t) => {
+  await rejects((await losingReplyTo(t, "RF.READ", false)).get("{silent}"), ReadError);
+});
+
+test("with no connection, a write is refused and a read fails", async () => {
+  const closed = new Client(createClient({ url }));
+  await rejects(closed.put("key", "value", { ifVersion: "1" }), RefusedError);
+  await rejects(
+    closed.snapshot((view) => view.get("key")),
+    ReadError,
+  );
+});
+
+test("mistakes get clear errors", async () => {
+  const { version } = await client.get("{wrong}");
+  const twoTags = new Batch().put("{wrong}", "", { ifVersion: version }).check("{other}", version);
+  await rejects(client.commit(twoTags), RefusedError);
+  await rejects(client.put("{wrong}", null as never, { ifVersion: version }), TypeError);
+  await rejects(client.get("{wrong}\ud800"), /surrogate/);
+  await rejects(client.getAll("{wrong}"), /several keys/);
+  await rejects(client.list("no-braces/"), ReadError);
+  await rejects((await client.snapshot(async (view) => view)).get("{wrong}"), /has ended/);
+  deepEqual(await client.getAll([]), []);
+  equal((await client.get("{wrong}")).value, null);
+});

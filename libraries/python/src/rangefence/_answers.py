@@ -1,0 +1,81 @@
+"""Keys, and what reads find."""
+
+from dataclasses import dataclass
+from typing import Any, NewType
+
+Key = str | bytes
+"""Text is sent as UTF-8. A listed key that is not UTF-8 has surrogate escapes, and can be sent back."""
+
+Version = NewType("Version", str)
+"""Names one state of a key, with a value or without. Every write of the key ends it for good."""
+
+
+def to_bytes(text: Key) -> bytes:
+    if isinstance(text, str):
+        return text.encode("utf-8", "surrogateescape")
+    if isinstance(text, bytes):
+        return text
+    raise TypeError(f"expected str or bytes, not {type(text).__name__}")
+
+
+def to_text(key: bytes) -> str:
+    return key.decode("utf-8", "surrogateescape")
+
+
+@dataclass(slots=True)
+class Entry:
+    """A key's value, or None, and its version. It is true if the key has a value."""
+
+    value: bytes | None
+    version: Version
+
+    def __bool__(self) -> bool:
+        return self.value is not None
+
+
+class Listing:
+    """All keys under a prefix, in the order of their bytes. It is true if there are any."""
+
+    __slots__ = ("_digest", "_keys", "_prefix", "_values", "_versions")
+
+    def __init__(self, prefix: bytes, reply: list[Any]) -> None:
+        self._prefix = prefix
+        self._digest: bytes = reply[0]
+        self._keys: list[bytes] = reply[1]
+        self._versions: list[bytes] | None = reply[2]
+        self._values: list[bytes] | None = reply[3]
+
+    @property
+    def prefix(self) -> str:
+        return to_text(self._prefix)
+
+    @property
+    def digest(self) -> str:
+        """Stands for these keys and their versions."""
+        return self._digest.decode()
+
+    @property
+    def keys(self) -> list[str]:
+        return [to_text(key) for key in self._keys]
+
+    @property
+    def names(self) -> list[str]:
+        """The keys without the prefix."""
+        start = len(self._prefix)
+        return [to_text(key[start:]) for key in self._keys]
+
+    @property
+    def entries(self) -> dict[str, Entry]:
+        """Each key's value and version, if the listing was read with values."""
+        if self._versions is None or self._values is None:
+            raise ValueError("this listing has only keys: read it with values=True")
+        return {
+            to_text(key): Entry(value, Version(version.decode()))
+            for key, value, version in zip(self._keys, self._values, self._versions, strict=True)
+        }
+
+    def __len__(self) -> int:
+        return len(self._keys)
+
+    def __repr__(self) -> str:
+        return f"<Listing of {len(self)} keys under {self.prefix!r}>"

@@ -1,0 +1,100 @@
+package dev.rangefence.gateway;
+
+import dev.rangefence.client.Snapshot;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.link.Right;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * {@code RF.READ clause...} and {@code RF.STEP token clause...}.
+ *
+ * <p>A step reads the clauses of all earlier steps again, at the same instant as its own, and says
+ * whether their answers still hold. No state of a connection or a gateway takes part. So all that a
+ * client has been shown is true of its last step's instant, wherever and however often it was sent.
+ */
+final class ExactReads {
+  static final String TOO_MANY =
+      "too many keys and prefixes at one instant; the limit is " + Snapshot.MAX_KEYS;
+
+  /** The loop hashes them at each step. */
+  private static final long MAX_BYTES_IN_STEPS = 64 << 20;
+
+  private ExactReads() {}
+
+  static CompletableFuture<Resp> once(Conversation from, Command command, Duration timeout) {
+    return read(from, ReadClause.allOf(command, 1), timeout, ExactReads::replies);
+  }
+
+  static CompletableFuture<Resp> step(Conversation from, Command command, Duration timeout) {
+    StepToken earlier = StepToken.decode(command.bytes(1));
+    List<ReadClause> all = new ArrayList<>(earlier.clauses());
+    all.addAll(ReadClause.allOf(command, 2));
+    if (all.size() > Snapshot.MAX_KEYS) {
+      throw new BadCommand("ERR " + TOO_MANY);
+    } else if (StepToken.bytesFor(all) > Limits.MAX_VALUE_BYTES) {
+      throw new BadCommand("ERR the keys and prefixes of a read in steps may take 16 MiB");
+    }
+    return read(from, all, timeout, found -> answerStep(earlier, all, found));
+  }
+
+  private static CompletableFuture<Resp> read(
+      Conversation from,
+      List<ReadClause> clauses,
+      Duration timeout,
+      Function<List<Finding>, Resp> reply) {
+    if (from.transaction().isUnderWay()) {
+      throw new BadCommand("ERR RF.READ and RF.STEP are not allowed after WATCH or inside MULTI");
+    }
+    clauses.forEach(clause -> from.require(Right.READ, clause.name()));
+    return from.shard()
+        .client()
+        .snapshotAsync(view -> ClauseReader.read(view, clauses), timeout)
+        .handle(
+            (found, failure) -> failure == null ? reply.apply(found) : Failures.ofRead(failure));
+  }
+
+  private static Resp answerStep(StepToken earlier, List<ReadClause> all, List<Finding> found) {
+    long bytes =
+        found.stream().flatMap(it -> it.values().stream()).mapToLong(Versioned::length).sum();
+    if (bytes > MAX_BYTES_IN_STEPS) {
+      return new Resp.Problem("ERR the values of a read in steps may take 64 MiB");
+    }
+    List<Finding> again = found.subList(0, earlier.clauses().size());
+    List<Finding> added = found.subList(again.size(), found.size());
+    Bytes ofEarlier = digest(Bytes.EMPTY, again);
+    return new Resp.Array(
+        List.of(
+            new Resp.Bulk(new StepToken(all, digest(ofEarlier, added)).encode()),
+            ofEarlier.equals(earlier.digest()) ? new Resp.Null() : replies(again),
+            replies(added)));
+  }
+
+  /** A chain, so that it does not depend on where one step ended and the next began. */
+  private static Bytes digest(Bytes before, List<Finding> found) {
+    MessageDigest sha;
+    try {
+      sha = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+    byte[] chain = before.toByteArray();
+    for (Finding each : found) {
+      sha.update(chain);
+      each.addTo(sha);
+      chain = sha.digest();
+    }
+    return Bytes.wrap(chain);
+  }
+
+  private static Resp replies(List<Finding> found) {
+    return new Resp.Array(found.stream().map(Finding::reply).toList());
+  }
+}

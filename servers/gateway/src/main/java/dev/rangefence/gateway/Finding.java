@@ -1,0 +1,85 @@
+package dev.rangefence.gateway;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.rangefence.client.Listing;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.core.internal.Raw;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** What was found for one {@link ReadClause}. */
+sealed interface Finding {
+  Resp reply();
+
+  List<Versioned> values();
+
+  /** Values count too, since the next step may reach another cluster that has the same versions. */
+  default void addTo(MessageDigest sha) {
+    if (this instanceof OfPrefix listed) {
+      sha.update(listed.digest.getBytes(US_ASCII));
+    }
+    for (Versioned each : values()) {
+      long version = each.found() ? each.version().value() : 0;
+      sha.update(ByteBuffer.allocate(12).putLong(version).putInt(each.length()).array());
+      if (each.found()) {
+        sha.update(Raw.array(each.value()));
+      }
+    }
+  }
+
+  /** A key with no value gets a version that never holds again. */
+  record OfKey(Versioned found) implements Finding {
+    @Override
+    public Resp reply() {
+      return DataCommands.withExactVersion(Answers.of(values()));
+    }
+
+    @Override
+    public List<Versioned> values() {
+      return List.of(found);
+    }
+  }
+
+  /** It is whole once it has been given the last page. */
+  final class OfPrefix implements Finding {
+    private final boolean withValues;
+    private final List<Listing.Item> items = new ArrayList<>();
+    private final List<Versioned> values = new ArrayList<>();
+    private String digest = "";
+
+    OfPrefix(boolean withValues) {
+      this.withValues = withValues;
+    }
+
+    void add(Listing page) {
+      items.addAll(page.items());
+      values.addAll(withValues ? page.values() : List.of());
+      digest = page.next().isEmpty() ? page.digest() : "";
+    }
+
+    @Override
+    public Resp reply() {
+      return new Resp.Array(
+          List.of(
+              Resp.text(digest),
+              column(items, item -> new Resp.Bulk(item.key().bytes())),
+              withValues
+                  ? column(items, item -> DataCommands.versionOf(item.version()))
+                  : new Resp.Null(),
+              withValues ? column(values, it -> new Resp.Bulk(it.value())) : new Resp.Null()));
+    }
+
+    private static <T> Resp column(List<T> rows, Function<T, Resp> cell) {
+      return new Resp.Array(rows.stream().map(cell).toList());
+    }
+
+    @Override
+    public List<Versioned> values() {
+      return values;
+    }
+  }
+}
