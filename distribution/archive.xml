@@ -43,12 +43,18 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>conf/**</include>
+        <include>deploy/Dockerfile</include>
+        <include>deploy/chart/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
+        <include>libraries/node/**</include>
+        <include>libraries/python/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>libraries/node/dist/**</exclude>
       </excludes>
     </fileSet>
     <fileSet>

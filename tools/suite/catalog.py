@@ -1,6 +1,7 @@
 """What there is to run, and under which conditions."""
 
 import re
+import shlex
 import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -55,6 +56,7 @@ def linter(language: str, needs: str, script: str) -> Job:
 
 
 FILES = "git ls-files -z --cached --others --exclude-standard"
+CHART_TESTS = "pytest -p no:cacheprovider --tb=short deploy/test -k"
 
 BESIDE_THE_BUILD = [
     # Error Prone is a part of the compiler, so it builds a copy, and no test waits for it.
@@ -71,6 +73,7 @@ BESIDE_THE_BUILD = [
     linter("python", "ruff", "ruff check --no-cache && ruff format --no-cache --diff"),
     linter("python-types", "mypy", "cd libraries/python && mypy --cache-dir=/dev/null"),
     linter("javascript", "biome", f"{FILES} '*.[jt]s' | xargs -0 biome lint --error-on-warnings"),
+    linter("chart", "helm", f"helm lint --strict deploy/chart && {CHART_TESTS} Rendering"),
     linter("c", "cc", f"{FILES} '*.c' | xargs -0 cc -fsyntax-only -Wall -Wextra -Werror"),
     Job("models", [*LAST, "model/check"], needs="spin"),
     Job("runner", ["python3", "-B", "-m", "unittest", "suite.test_runner"]),
@@ -100,6 +103,7 @@ def find_tests() -> Tests:
             if test_class == SCENARIOS:
                 tests.real_time += scenarios(module)
                 tests.units.append(Job("scenario/upgrade-build", [*java, SCENARIOS, "build"]))
+                tests.real_time += charts(shlex.join([*java, SCENARIOS, "build"]))
             elif cores:
                 tests.real_time.append(junit(name, module, java, test_class, cores))
             elif name.startswith("simulation/"):
@@ -124,6 +128,15 @@ def scenarios(module: modules.Module) -> list[Job]:
         junit(f"scenario/{title}", module, [*java, f"-Dscenario={title}"], SCENARIOS, int(cores))
         for title, cores in map(str.split, listing.splitlines())
     ]
+
+
+def charts(build_last_release: str) -> list[Job]:
+    scripts = {
+        "storage-nodes": f"{CHART_TESTS} roll_on_storage_nodes",
+        "postgres": f"{CHART_TESTS} roll_on_postgres",
+        "upgrade": f"LAST_RELEASE=$({build_last_release}) {CHART_TESTS} test_upgrade",
+    }
+    return [Job(f"chart/{name}", shell(it), cores=4, needs="helm") for name, it in scripts.items()]
 
 
 def junit(

@@ -63,7 +63,7 @@ class ScenariosIT {
   static void main(String[] arguments) {
     switch (arguments[0]) {
       case "list" -> Play.all().forEach(play -> IO.println(play.title() + " " + play.cores()));
-      case "build" -> lastRelease();
+      case "build" -> IO.println(lastRelease());
       default -> throw new IllegalArgumentException("neither list nor build: " + arguments[0]);
     }
   }

@@ -1,0 +1,126 @@
+import contextlib
+import json
+import os
+import subprocess
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import yaml
+from namespace import NAMESPACE, Namespace
+from pod import Manifest
+
+ROOT = Path(__file__).parents[2]
+
+
+def render(*flags: str, **values: object) -> list[Manifest]:
+    command = [
+        "helm",
+        "template",
+        "shop",
+        ROOT / "deploy/chart",
+        "-n",
+        NAMESPACE,
+        "-f",
+        "-",
+        *flags,
+    ]
+    done = subprocess.run(
+        command, input=json.dumps(values), text=True, capture_output=True, check=False
+    )
+    if done.returncode:
+        raise ValueError(done.stderr)
+    return [manifest for manifest in yaml.safe_load_all(done.stdout) if manifest]
+
+
+def of_kind(kind: str, manifests: list[Manifest]) -> dict[str, Manifest]:
+    return {it["metadata"]["name"]: it["spec"] for it in manifests if it["kind"] == kind}
+
+
+@contextlib.contextmanager
+def under_load(namespace: Namespace) -> Iterator[None]:
+    """The Java client, on a default JVM, must lose no read. Then each gateway must answer."""
+    admin = namespace.site.secrets["shop-admin"]
+    login = tomllib.loads((admin / "login").read_text())
+    java = [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx512m", "-cp", f"{ROOT}/cli/target/lib/*"]
+    java += ["--enable-native-access=ALL-UNNAMED"]
+    java += [f"-Djdk.net.hosts.file={namespace.site.hosts}", ROOT / "deploy/test/Load.java"]
+    java += [f"shop-cache.{NAMESPACE}.svc:7200", admin / "ca.pem", login["user"], login["secret"]]
+    with subprocess.Popen(java, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as load:
+        assert load.stdout.readline() == "running\n"
+        yield
+        counts = json.loads(load.communicate()[0])
+    print(counts)
+    assert counts["bad"] == 0 and counts["writes"] > 0 and counts["reads"] > 1000
+    for gateway in "shop-gateway-0", "shop-gateway-1":
+        ask = ["redis-cli", "--tls", "--cacert", admin / "ca.pem", "--user", login["user"]]
+        ask += ["-h", namespace.pods[gateway].ip, "EXISTS", *(f"key{i}" for i in range(1000))]
+        assert int(
+            subprocess.check_output(ask, env=os.environ | {"REDISCLI_AUTH": login["secret"]})
+        )
+
+
+def install_and_roll(namespace: Namespace, **values: object) -> None:
+    namespace.apply(render(image="new", create=True, **values))
+    with under_load(namespace):
+        namespace.apply(render("--is-upgrade", image="rebuilt", create=True, **values))
+    nodes = [pod for name, pod in namespace.pods.items() if name != "shop-create"]
+    assert {pod.container["image"] for pod in nodes} == {"rebuilt"}
+
+
+def test_roll_on_storage_nodes(namespace: Namespace) -> None:
+    install_and_roll(namespace, cache={"settings": {"memory": "256Mi"}})
+
+
+def test_roll_on_postgres(namespace: Namespace, database: str) -> None:
+    install_and_roll(namespace, postgres={"url": database})
+
+
+def test_upgrade(namespace: Namespace) -> None:
+    """The last release creates its cluster by itself."""
+    values: dict[str, object] = {"image": "old"}
+    namespace.apply(render(**values))
+    with under_load(namespace):
+        for role in "controller", "storage", "cache", "gateway":
+            values[role] = {"image": "new"}
+            namespace.apply(render("--is-upgrade", **values))
+    assert {pod.container["image"] for pod in namespace.pods.values()} == {"new"}
+
+
+class TestRendering:
+    def test_only_an_install_that_asks_for_it_creates_a_cluster(self) -> None:
+        assert of_kind("Job", render(create=True))
+        assert not of_kind("Job", render())
+        assert not of_kind("Job", render("--is-upgrade", create=True))
+
+    def test_each_set_loses_one_pod_at_most_to_a_drain(self) -> None:
+        manifests = render()
+        assert of_kind("PodDisruptionBudget", manifests) == {
+            name: {"maxUnavailable": 1, "selector": spec["selector"]}
+            for name, spec in of_kind("StatefulSet", manifests).items()
+        }
+
+    def test_more_nodes_restart_none(self) -> None:
+        grown = of_kind("StatefulSet", render(storage={"replicas": 9}, cache={"replicas": 9}))
+        for name, spec in of_kind("StatefulSet", render()).items():
+            assert grown[name]["template"] == spec["template"]
+
+    def test_the_alerts_are_the_shipped_ones(self) -> None:
+        rules = of_kind("PrometheusRule", render(monitoring={"enabled": True}))
+        assert rules["shop"] == yaml.safe_load((ROOT / "conf/alerts.yml").read_text())
+
+    def test_settings_stay_as_they_were_written(self) -> None:
+        settings = {"ranges": 1000000, "sharder": False, "debug-log": 'a: "$(POD_IP)'}
+        sets = of_kind("StatefulSet", render(controller={"settings": settings}))
+        assert sets["shop-controller"]["template"]["spec"]["containers"][0]["args"][1:] == [
+            '--debug-log=a: "$$(POD_IP)',
+            "--ranges=1000000",
+            "--sharder=false",
+        ]
+
+    def test_mistakes_are_refused(self) -> None:
+        with pytest.raises(ValueError, match="replica"):
+            render(cache={"replica": 5})
+        with pytest.raises(ValueError, match="in its Secret"):
+            render(postgres={"url": "jdbc:postgresql://db/x?password=y"})
