@@ -72,6 +72,11 @@ final class DatabaseCluster implements AutoCloseable {
     }
   }
 
+  void wipeControllers() {
+    controllers.forEach(this::kill);
+    raft.group(Controller.GROUP).rollBack(0);
+  }
+
   void startWhatIsDown() {
     controllers.stream().filter(this::isDown).forEach(this::startController);
     caches.stream().filter(this::isDown).forEach(this::startCache);

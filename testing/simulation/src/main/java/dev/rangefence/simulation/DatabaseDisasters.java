@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -49,7 +50,7 @@ public final class DatabaseDisasters {
   private boolean writing = true;
   private int acknowledged;
 
-  private DatabaseDisasters(SimWorld world, DatabaseCluster cluster) {
+  DatabaseDisasters(SimWorld world, DatabaseCluster cluster) {
     this.world = world;
     this.random = world.random();
     this.cluster = cluster;
@@ -64,10 +65,14 @@ public final class DatabaseDisasters {
 
   /** Says what {@code seed} breaks, or null. It takes only JDK types, for other class loaders. */
   public static @Nullable String failureOf(long seed) {
+    return failureIn(seed, (world, cluster) -> new DatabaseDisasters(world, cluster).play());
+  }
+
+  static @Nullable String failureIn(long seed, BiConsumer<SimWorld, DatabaseCluster> story) {
     SimWorld world = new SimWorld(seed);
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
         DatabaseCluster cluster = new DatabaseCluster(world, disk.getPath("/raft"))) {
-      new DatabaseDisasters(world, cluster).play();
+      story.accept(world, cluster);
       return null;
     } catch (IOException | RuntimeException | AssertionError failure) {
       return failure.toString();
@@ -114,14 +119,18 @@ public final class DatabaseDisasters {
     int lost = random.nextInt(1, 2 << random.nextInt(4));
     switch (random.nextInt(6)) {
       case 0 -> database.restart();
-      case 1 -> bringBack = database.failOver(0);
-      case 2 -> bringBack = database.failOver(lost);
-      default -> bringBack = database.rollBack(lost);
+      case 1 -> onReplaced(database.failOver(0));
+      case 2 -> onReplaced(database.failOver(lost));
+      default -> onReplaced(database.rollBack(lost));
     }
-    everReplaced |= bringBack != null;
   }
 
-  private void heal() {
+  void onReplaced(Runnable undo) {
+    bringBack = undo;
+    everReplaced = true;
+  }
+
+  void heal() {
     world.wires().heal();
     world.processes().forEach(SimProcess::resume);
     database.cutOff.clear();
@@ -129,7 +138,7 @@ public final class DatabaseDisasters {
   }
 
   /** First each key must be read as the database has it, and then it must take a write. */
-  private void awaitService() {
+  void awaitService() {
     writing = false;
     awaitWithOperator("is read as the database has it", Register::isReadAsStored);
     writing = true;
@@ -150,23 +159,31 @@ public final class DatabaseDisasters {
     }
   }
 
-  private CompletableFuture<?> answer(Optional<Loss> loss) {
+  CompletableFuture<?> answer(Optional<Loss> loss) {
     if (loss.isEmpty() || loss.get().instance() != database.now().id()) {
       return completedFuture(null);
     } else if (!everReplaced) {
       wrongAnswers.add(new Violation(Check.RECOVERY, "a plain restart needs an operator"));
     }
-    Runnable former = bringBack;
-    bringBack = null;
-    if (former != null && random.nextInt(3) == 0) {
-      former.run();
+    if (mayBringBack()) {
       return completedFuture(null);
     }
     database.giveUpLosses();
     return cluster.admin.acceptLoss(loss.get());
   }
 
-  private void run(int millis) {
+  /** Says whether the operator has chosen to bring back the former database. */
+  boolean mayBringBack() {
+    Runnable former = bringBack;
+    bringBack = null;
+    if (former == null || random.nextInt(3) != 0) {
+      return false;
+    }
+    former.run();
+    return true;
+  }
+
+  void run(int millis) {
     runUntil(() -> false, Duration.ofMillis(millis));
   }
 
@@ -183,7 +200,7 @@ public final class DatabaseDisasters {
     return came;
   }
 
-  private <T> T pick(List<T> items) {
+  <T> T pick(List<T> items) {
     return items.get(random.nextInt(items.size()));
   }
 

@@ -11,14 +11,25 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A stand-in for PostgreSQL, with one primary at a time, which restarts, fails over and goes back.
- * It is also the oracle: no call may get through to a copy that lacks what a client was told.
+ * A stand-in for PostgreSQL, which restarts, fails over and goes back. A former primary may live
+ * on beside it. It is also the oracle: no call may get through to a copy that lacks what a client was told.
  */
 final class SimDatabase {
+  /** One running server. */
+  record Host(DatabaseCopy copy, Instance now) {}
+
+  /** The processes that reach only the former primary. */
+  final Set<String> stranded = new HashSet<>();
+
+  /** Whether the former primary answers a recovery. */
+  boolean formerAnswers;
+
   /** The processes that cannot reach it. */
   final Set<String> cutOff = new HashSet<>();
 
@@ -29,6 +40,7 @@ final class SimDatabase {
   private final Map<Key, NavigableSet<Version>> told = new LinkedHashMap<>();
   private final Set<Map.Entry<Key, Version>> givenUp = new HashSet<>();
   private DatabaseCopy copy;
+  private @Nullable Host former;
   private long instance = 1;
   private long lineage = 1;
   private long usedInstance;
@@ -47,6 +59,25 @@ final class SimDatabase {
     return new Instance(instance, lineage, copy.mark());
   }
 
+  Host hostOf(String process) {
+    return former != null && stranded.contains(process) ? former : new Host(copy, now());
+  }
+
+  /** It takes no more commits, since its standby has left it. */
+  Optional<Host> former() {
+    return Optional.ofNullable(former);
+  }
+
+  /** Call it just before a {@link #failOver}. */
+  void keepAsFormer() {
+    former = new Host(copy, now());
+  }
+
+  void dropFormer() {
+    former = null;
+    stranded.clear();
+  }
+
   /** Whether it was a standby that every commit waited for. */
   boolean wasAwaited() {
     return awaited;
@@ -60,11 +91,14 @@ final class SimDatabase {
    * Loses the last commits, on the same timeline. The result brings back the copy that has them.
    */
   Runnable rollBack(int commits) {
-    DatabaseCopy former = copy;
+    DatabaseCopy whole = copy;
     long formerLineage = lineage;
     use(copy.without(commits), lineage);
     copies.add(copy);
-    return () -> use(former, formerLineage);
+    return () -> {
+      dropFormer();
+      use(whole, formerLineage);
+    };
   }
 
   /** Like {@link #rollBack}, on a new timeline. A standby that lacks nothing was synchronous. */

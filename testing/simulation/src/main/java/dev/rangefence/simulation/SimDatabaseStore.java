@@ -8,6 +8,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.simulation.DatabaseCopy.Committed;
+import dev.rangefence.simulation.SimDatabase.Host;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
@@ -28,6 +29,7 @@ import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -100,7 +102,7 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   public CompletableFuture<Token> highestToken() {
     return roundTrip(() ->
             isReachable()
-                ? database.copy().tables.highestToken()
+                ? host().copy().tables.highestToken()
                 : SimDatabaseStore.<Token>unavailable())
         .thenCompose(Function.identity());
   }
@@ -109,7 +111,7 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   @Override
   public CompletableFuture<Sighting> look() {
     Ruling ruling = gate.ruling();
-    return roundTrip(() -> isReachable() ? database.now() : UNREACHABLE)
+    return roundTrip(() -> isReachable() ? host().now() : UNREACHABLE)
         .thenApply(seen -> {
           gate.note(seen);
           if (seen instanceof Instance found && admits(ruling, found)) {
@@ -121,7 +123,21 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
 
   @Override
   public CompletableFuture<Choice> lookAtLatest() {
-    return look().thenApply(Choice::undisputed);
+    return look().thenApply(this::compareWithFormer);
+  }
+
+  private Choice compareWithFormer(Sighting seen) {
+    Host former = database.former().orElse(null);
+    if (former == null || !(seen instanceof Instance found)) {
+      return Choice.undisputed(seen);
+    }
+    boolean ahead = database.formerAnswers && !found.mark().covers(former.now().mark());
+    return new Choice(
+        seen,
+        "the promoted host",
+        ahead ? List.of("the former host") : List.of(),
+        database.formerAnswers ? Map.of() : Map.of("the former host", "it is down"),
+        false);
   }
 
   @Override
@@ -192,7 +208,7 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
         copy ->
             new Answer<>(
                 query.apply(copy.tables).join(),
-                database.now().id(),
+                host().now().id(),
                 restsOn.apply(copy),
                 copy.mark()),
         SimDatabaseStore::unavailable);
@@ -202,6 +218,9 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
       Function<DatabaseCopy, Committed<R>> commit, R refused, R doubtful) {
     return this.<R>throughGate(
             copy -> {
+              if (isStranded()) {
+                return new Answer<>(doubtful, host().now().id(), CommitMark.NONE, CommitMark.NONE);
+              }
               Committed<R> done = commit.apply(copy);
               return new Answer<>(done.result(), database.now().id(), done.mark(), done.mark());
             },
@@ -209,18 +228,22 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
         .exceptionally(_ -> doubtful);
   }
 
-  /** Fails if the call was made, but its answer may not be shown (H2, H8). */
+  /** Fails if the call was made, but its answer may not be shown (H2, H7, H8). */
   private <R> CompletableFuture<R> throughGate(
       Function<DatabaseCopy, Answer<R>> call, Supplier<CompletableFuture<R>> ifNotMade) {
     Ruling ruling = gate.ruling();
     Supplier<Supplier<CompletableFuture<R>>> atDatabase =
         () -> {
-          if (!isReachable() || !admits(ruling, database.now())) {
+          if (!isReachable() || !admits(ruling, host().now())) {
             return ifNotMade;
           }
-          database.onUse();
-          Answer<R> answer = call.apply(database.copy());
-          return () -> show(answer);
+          boolean hasRival = isStranded();
+          if (!hasRival) {
+            database.onUse();
+          }
+          Answer<R> answer = call.apply(host().copy());
+          // Outside the controllers' term the host must prove that it has none (H7).
+          return () -> !gate.isRulingCurrent() && hasRival ? unavailable() : show(answer);
         };
     return roundTrip(atDatabase).thenCompose(Supplier::get);
   }
@@ -243,6 +266,14 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
 
   private static <R> CompletableFuture<R> unavailable() {
     return failedFuture(StoreUnavailable.unreachable("the database may not be used just now"));
+  }
+
+  private Host host() {
+    return database.hostOf(process);
+  }
+
+  private boolean isStranded() {
+    return database.stranded.contains(process);
   }
 
   private boolean isReachable() {

@@ -14,11 +14,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** A database that goes back loses nothing unnoticed, and does without rules H3, H4 and H8. */
+/** A database that goes back loses nothing unnoticed, and does without rules H3, H4 and H7 to H9. */
 class DatabaseDisastersTest {
   private static final int SEEDS = Integer.getInteger("seeds", 60);
   private static final String RECORDER = "cache.owner.MarkRecorder";
   private static final String JUDGE = "controller.leader.HistoryJudge";
+  private static final String CHECK = "controller.witness.DatabaseCheck";
   private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
 
   @BeforeAll
@@ -77,6 +78,41 @@ class DatabaseDisastersTest {
         new Mutant("cache.owner.HistoryFollower", "serveOnly", CodeBuilder::return_));
   }
 
+  @Test
+  void everySeedWithTwoHostsKeepsThemToo() {
+    Seeds.assertAllHold(SEEDS, TwoHosts::failureOf);
+  }
+
+  @Test
+  void withARulingTrustedPastItsTermAFormerPrimaryIsRead() {
+    assertCaught(
+        TwoHosts.class,
+        Check.HISTORY,
+        new Mutant("cache.owner.HistoryFollower", "isAwaited", Mutant::returnTrue));
+  }
+
+  @Test
+  void withTheServersMarksUnheardARecoveryTakesARollback() {
+    assertCaught(TwoHosts.class, Check.NO_SILENT_LOSS, new Mutant(CHECK, "hear", CodeBuilder::return_));
+  }
+
+  @Test
+  void withAHostThatIsAheadOverlookedItTakesTheOther() {
+    assertCaught(
+        TwoHosts.class,
+        Check.NO_SILENT_LOSS,
+        Mutant.replacingCalls(
+            CHECK,
+            "isFit",
+            "ahead",
+            code -> code.pop().invokestatic(ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true)));
+  }
+
+  @Test
+  void soItDoesWithNoWaitForASilentHost() {
+    assertCaught(TwoHosts.class, Check.NO_SILENT_LOSS, new Mutant(CHECK, "noteUnheard", CodeBuilder::return_));
+  }
+
   private static CodeBuilder yes(CodeBuilder code) {
     return code.getstatic(ConstantDescs.CD_Boolean, "TRUE", ConstantDescs.CD_Boolean)
         .invokestatic(
@@ -84,9 +120,13 @@ class DatabaseDisastersTest {
   }
 
   private static void assertCaught(Check check, Mutant mutant) {
+    assertCaught(DatabaseDisasters.class, check, mutant);
+  }
+
+  private static void assertCaught(Class<?> story, Check check, Mutant mutant) {
     assertThat(
             LongStream.rangeClosed(1, 600)
-                .mapToObj(seed -> mutant.failureOf(DatabaseDisasters.class, seed))
+                .mapToObj(seed -> mutant.failureOf(story, seed))
                 .filter(failure -> failure != null && failure.contains(check.name()))
                 .findFirst())
         .as("a seed that fails " + check)
