@@ -96,5 +96,6 @@ class CreateIT {
         assertThat(cluster.nodes())
             .allSatisfy(node -> assertThat(node.problems()).anyMatch(it -> it.contains(ADVICE))));
     cli.run("get", "acl:ada").fails(REFUSED, ADVICE);
+    cli.run("recover", "--yes").fails(REFUSED, ADVICE);
   }
 }

@@ -363,7 +363,9 @@ public final class Controller {
       boolean confirmed, @Nullable StorageWitness leading, @Nullable Halt halt) {
     if (halt == null) {
       String waitingFor = leading == null ? null : leading.waitingFor();
-      if (waitingFor != null) {
+      if (leading != null && leading.awaitsWord()) {
+        return new AdminMessage.NotCreated();
+      } else if (waitingFor != null) {
         return new NotYet(waitingFor, false);
       }
       return confirmed

@@ -29,9 +29,13 @@ public record Failure(Reason reason, String detail) {
     return new Failure(reason, server + ": " + refusal.description());
   }
 
-  /** Adds what storage gave as the cause, unless that is empty. */
+  /** Adds the server's cause, unless that is empty. A ban with a cause is not one of credentials. */
   public Failure causedBy(String cause) {
-    return cause.isEmpty() ? this : new Failure(reason, detail + ": " + cause);
+    if (cause.isEmpty()) {
+      return this;
+    }
+    String what = detail.replace(": " + Refusal.FORBIDDEN.description(), "");
+    return new Failure(reason, what + ": " + cause);
   }
 
   public static @Nullable Failure ifTooManyKeys(int keys, int limit) {
