@@ -47,7 +47,9 @@ Every run then writes the same values, so runs may overlap, and `--resume` with 
 
 **The read-back** compares a count and a sum of SHA-256 hashes, so it needs no order and no memory, and serves a file as well as a backup. It can no longer name the key that differs.
 A loss that an operator accepted during it used to go unnoticed. Now the run writes the marks again after its last key, and checks their versions last. Storage loses only a suffix of its writes, so such a loss takes a mark with it.
-In a storage group that holds none of the 64 marks it does not. That loss is then like one accepted just after the command.
+That is exact on PostgreSQL, which has one log. A storage group may hold none of the 64 marks, and its loss went unnoticed. But such a loss is only ever accepted in a recovery, so a recovery now writes every mark anew, under its fence.
+The run's conditional write of "opened" then fails, at the last step. We first meant to drop the marks, and have the controllers refuse to open after a recovery. But "opened" must be in storage before they open,
+and a later recovery could not tell a refused "opened" from an accepted one. The marks also name the source, so they stay.
 
 ## One check for a caller
 
@@ -79,7 +81,7 @@ The same model saw that the first "opened" mark went alone. A run that died ther
 
 ## Tests
 
-`model/loading.pml` holds in 78,385 states, and fails with each of nine planted bugs. `LoadsTest` runs the shipped loader, servers and controllers under seeds, and catches eight.
+`model/loading.pml` holds, and fails with each of ten planted bugs. `LoadsTest` runs the shipped loader, servers and controllers under seeds, and catches eight.
 One seed lost the controllers after storage had taken the id and before it had a group. `recover` then waits for good, since the nodes with data may only be down, and the folders must be emptied. The seeds now lose them no earlier than that.
 `ClosedClusterTest` and `OpeningTest` hold the orders that seeds seldom hit. `ClosedClusterIT` and `HalfRestoredIT` use real processes, on both stores.
 

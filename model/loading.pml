@@ -5,7 +5,8 @@
  * other models show. The leader's messages reach a server in order, or the session breaks. The
  * controllers may be put back to a copy from while the cluster was closed. If a range has moved
  * since, that copy halts, and is rebuilt as lost controllers are. Those see from
- * storage's tokens that the cluster was founded closed.
+ * storage's tokens that the cluster was founded closed. Before the opening, a recovery may give up
+ * the key's storage group, and keep the mark's.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -15,6 +16,7 @@ mtype = { UNKNOWN, CLOSED, OPEN, NEWS, GRANT, NONE, LOADING, OPENED };
 #define NOBODY 2
 
 mtype mark = NONE;
+byte rewrites;                /* stands for the mark's version */
 bool stored, deleted;         /* the key in storage, and whether an application has deleted it */
 
 bool closed = true;           /* the controllers' log */
@@ -71,6 +73,10 @@ end:
   :: atomic { faults < 3 && !movedSinceOpening -> faults++; newLeader(); closed = true }
   :: atomic { faults < 3 -> faults++; newLeader();
        owns[0] = false; owns[1] = false; granted = NOBODY; movedSinceOpening = true;
+       if :: mark != OPENED -> stored = false :: skip fi;
+#ifndef BUG_RECOVERY_KEEPS_VERSIONS
+       if :: mark == LOADING -> rewrites++ :: else fi;
+#endif
 #if defined(BUG_RECOVERY_IGNORES_MARKS)
        closed = false
 #elif defined(BUG_NO_MARK_MEANS_OPEN)
@@ -125,6 +131,7 @@ end:
 #define someServerTakesIt (owns[0] && heard[0] == CLOSED || owns[1] && heard[1] == CLOSED)
 
 active [2] proctype Loader() {
+  byte seen;
 end_begin:
   atomic { someServerTakesIt && mark != OPENED -> mark = LOADING };
 end_write:
@@ -135,10 +142,10 @@ end_write:
   od;
 #ifndef BUG_FAILED_RUN_OPENS
 end_read_back:
-  stored;
+  atomic { stored -> seen = rewrites };
 #endif
 end_open:
-  atomic { someServerTakesIt -> mark = OPENED }
+  atomic { someServerTakesIt && seen == rewrites -> mark = OPENED }
 }
 
 init { atomic { run Server(0); run Server(1) } }

@@ -12,6 +12,7 @@ import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
 import java.nio.file.Path;
 import java.util.List;
@@ -103,8 +104,19 @@ class OpeningTest extends Story {
     assertThat(openness()).containsOnly(CLOSED);
   }
 
+  /** A loader opens it on condition of the versions that the marks had before its read-back. */
   @Test
-  void soTheyDoThoughNoLoaderHasWrittenAnything() {
+  void aRecoveryEndsTheVersionOfEveryMarkThoughNoneWasLost() {
+    mark(Loading.MARKS, SOURCE);
+    List<Version> before = storedMarks().stream().map(Stored::version).toList();
+    loseTheControllers();
+
+    assertThat(storedMarks()).allMatch(mark -> SOURCE.equals(mark.value()));
+    assertThat(storedMarks()).map(Stored::version).doesNotContainAnyElementsOf(before);
+  }
+
+  @Test
+  void theyKeepItClosedThoughNoLoaderHasWrittenAnything() {
     loseTheControllers();
 
     assertThat(openness()).containsOnly(CLOSED);
@@ -177,6 +189,14 @@ class OpeningTest extends Story {
 
   private List<Openness> openness() {
     return cluster.owners.values().stream().map(owner -> owner.agent.openness()).toList();
+  }
+
+  private List<Stored> storedMarks() {
+    Owner owner = cluster.owners.get(a.name());
+    Wire store = cluster.wires.get(owner.name());
+    return Loading.MARKS.stream()
+        .map(mark -> cluster.await(owner.process.call(() -> store.read(mark))))
+        .toList();
   }
 
   private static List<Key> marksOf(int tablet) {

@@ -1,15 +1,21 @@
 package dev.rangefence.controller.witness;
 
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.leader.StoredLoad;
 import dev.rangefence.controller.state.Command;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.Write;
+import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import java.time.Duration;
@@ -109,8 +115,32 @@ final class Recovery implements GuardInstaller.Listener {
     return StoredLoad.read(store)
         .thenCompose(load ->
             load == StoredLoad.BEGUN || (load == StoredLoad.NONE && closedUnlessMarked)
-                ? leaderTerm.commit(new Command.SetClosed(true)).thenAccept(_ -> {})
+                ? leaderTerm.commit(new Command.SetClosed(true)).thenCompose(_ -> voidReadBacks())
                 : CompletableFuture.completedFuture(null));
+  }
+
+  /**
+   * Storage may have given up keys that a loader has already read back. That run opens the cluster
+   * on condition of the marks' versions, so each mark that is left gets a new one.
+   */
+  private CompletableFuture<Void> voidReadBacks() {
+    return CompletableFuture.allOf(
+        Loading.MARKS.stream()
+            .map(mark -> store.read(mark).thenCompose(stored -> rewrite(mark, stored.value())))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Void> rewrite(Key mark, @Nullable Bytes value) {
+    if (value == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return store
+        .write(Write.of(mark, Version.of(fence, 1), value))
+        .thenAccept(result -> {
+          if (!(result instanceof WriteResult.Applied)) {
+            throw new IllegalStateException("storage did not take a write: " + result);
+          }
+        });
   }
 
   @Override
