@@ -1,5 +1,7 @@
 # A cluster that gives up writes takes a new id
 
+**Outdated in part.** A rollback without `relabel` now rests on [each log's ancestry](a-log-knows-its-ancestry.md), and not on the wall clock.
+
 ## The problem
 
 Step 3 of "Lost disks" makes the cluster forget how far its groups had come. If the lost disks turn up later, their terms may be above the new history's, and two of them undo every write since.

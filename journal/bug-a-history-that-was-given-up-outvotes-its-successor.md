@@ -1,6 +1,6 @@
 # Disks of a history that was given up outvoted its successor
 
-**Outdated in part.** Step 3 now rests on [a new cluster id](a-new-id-for-a-new-history.md), and not on the wall clock.
+**Outdated in part.** Step 3 now rests on [a new cluster id](a-new-id-for-a-new-history.md), and not on the wall clock. Without that id, [each log's ancestry](a-log-knows-its-ancestry.md) keeps such disks out.
 
 Found by a model that tested the fix for old copies, on real processes, in three runs of three. After step 3 of "Lost disks" the group went on from an old copy, and 30 revocations were acknowledged.
 Then two of the lost disks were put back, or one of them and step 2 was followed. Every health check said 200, and all 30 keys read `granted`.

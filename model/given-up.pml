@@ -6,8 +6,7 @@
  * let in if it has the cluster's id (I1) and its log reaches what the witnesses remember, which
  * admission.pml covers. No clock takes part.
  *
- * With ROLLBACK the cluster goes back with no operator, and so keeps its id. That is outside the
- * promises, and only a wall clock that is right keeps the abandoned history behind (G9).
+ * ancestry.pml has a cluster that goes back with no operator, and so keeps its id.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -21,13 +20,7 @@ byte copyId = 1, copy = 1;    /* a copy of some history's disk */
 byte lostId, lost;            /* a disk of any history that was given up */
 byte acknowledged = 1;        /* the witnesses' memory */
 
-byte wall = 1;
-
 inline claim() {
-#if defined(ROLLBACK) && !defined(BUG_TERM_ONLY_FROM_DISKS)
-  wall = wall + 2;              /* it rises faster than terms do */
-  term = (term > wall -> term : wall);
-#endif
   if
   :: term = term + 1
   :: term = term + 2
@@ -47,7 +40,7 @@ end:
        :: skip                /* an earlier one is kept in mind */
        fi;
        drawn++;
-#if defined(BUG_ID_KEPT) || defined(ROLLBACK)
+#if defined(BUG_ID_KEPT)
        id = copyId;
 #elif defined(BUG_ID_COUNTED_UP)
        id = copyId + 1;       /* two recoveries from one copy then share an id */

@@ -17,8 +17,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stand-in for PostgreSQL, which restarts, fails over and goes back. A former primary may live
- * on beside it. It is also the oracle: no call may get through to a copy that lacks what a client was told.
+ * A stand-in for PostgreSQL, which restarts, fails over and goes back. A former primary may live on
+ * beside it. It is also the oracle: no call may get through to a copy that lacks what a client was
+ * told.
  */
 final class SimDatabase {
   /** One running server. */

@@ -37,7 +37,8 @@ public final class TwoHosts {
 
   /** Says what {@code seed} breaks, or null. It takes only JDK types, for other class loaders. */
   public static @Nullable String failureOf(long seed) {
-    return DatabaseDisasters.failureIn(seed, (world, cluster) -> new TwoHosts(world, cluster).play());
+    return DatabaseDisasters.failureIn(
+        seed, (world, cluster) -> new TwoHosts(world, cluster).play());
   }
 
   private void play() {

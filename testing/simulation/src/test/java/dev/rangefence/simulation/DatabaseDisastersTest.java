@@ -14,7 +14,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** A database that goes back loses nothing unnoticed, and does without rules H3, H4 and H7 to H9. */
+/**
+ * A database that goes back loses nothing unnoticed, and does without rules H3, H4 and H7 to H9.
+ */
 class DatabaseDisastersTest {
   private static final int SEEDS = Integer.getInteger("seeds", 60);
   private static final String RECORDER = "cache.owner.MarkRecorder";
@@ -93,7 +95,8 @@ class DatabaseDisastersTest {
 
   @Test
   void withTheServersMarksUnheardARecoveryTakesARollback() {
-    assertCaught(TwoHosts.class, Check.NO_SILENT_LOSS, new Mutant(CHECK, "hear", CodeBuilder::return_));
+    assertCaught(
+        TwoHosts.class, Check.NO_SILENT_LOSS, new Mutant(CHECK, "hear", CodeBuilder::return_));
   }
 
   @Test
@@ -105,12 +108,21 @@ class DatabaseDisastersTest {
             CHECK,
             "isFit",
             "ahead",
-            code -> code.pop().invokestatic(ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true)));
+            code ->
+                code.pop()
+                    .invokestatic(
+                        ConstantDescs.CD_List,
+                        "of",
+                        MethodTypeDesc.of(ConstantDescs.CD_List),
+                        true)));
   }
 
   @Test
   void soItDoesWithNoWaitForASilentHost() {
-    assertCaught(TwoHosts.class, Check.NO_SILENT_LOSS, new Mutant(CHECK, "noteUnheard", CodeBuilder::return_));
+    assertCaught(
+        TwoHosts.class,
+        Check.NO_SILENT_LOSS,
+        new Mutant(CHECK, "noteUnheard", CodeBuilder::return_));
   }
 
   private static CodeBuilder yes(CodeBuilder code) {

@@ -26,10 +26,10 @@ import java.util.stream.IntStream;
  * <p>The first run names its source in the marks, and a run with another source is refused. So all
  * runs write the same values, and any number of them may overlap, stop or wake up late.
  *
- * <p>A run writes the marks again after its last key, reads all keys back, and opens the cluster
- * on condition of the marks' versions. A loss that is accepted in between changes them all.
- * PostgreSQL has one log, so it loses those versions before any key. Rangefence's own storage gives
- * up writes only in a recovery, which writes every mark anew.
+ * <p>A run writes the marks again after its last key, reads all keys back, and opens the cluster on
+ * condition of the marks' versions. A loss that is accepted in between changes them all. PostgreSQL
+ * has one log, so it loses those versions before any key. Rangefence's own storage gives up writes
+ * only in a recovery, which writes every mark anew.
  */
 public final class Loader {
   /** How 0.3.2 marked a restore, of a backup that it did not name. */

@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * of Paxos. The witnesses promise to refuse earlier terms, in which a predecessor and the absent
  * voters may go on, and say how far the log was acknowledged. Then a majority stores the boot,
  * enters the term and reports its logs. The floor is the furthest of all these. Boot numbers leap
- * so far that no forgotten vote can be in the claimed term or a later one. A claim also passes the
- * wall clock's term, so that a history which was abandoned with no new id (G16) stays behind it.
+ * so far that no forgotten vote can be in the claimed term or a later one.
+ *
+ * <p>If the whole cluster has gone back in time, a log of the abandoned history can have the higher
+ * term. So a log that is past the witnesses' position gets in only if its {@link Ancestry} has that
+ * very entry, and none gets in through a leader whose term it is past.
  *
  * <p>The times here only decide what is tried next.
  */
@@ -187,7 +190,7 @@ final class Applicant {
    * first commit without this replica: a peer that it has just heard may be dead by now.
    */
   private void enterThrough(Report leader, RollCall roll, Runnable otherwise) {
-    if (!roll.canCommitWithoutThisReplica(leader)) {
+    if (!roll.canCommitWithoutThisReplica(leader) || isPast(leader)) {
       otherwise.run();
     } else if (!booted || roster.isSuperseded()) {
       askForProof(
@@ -197,6 +200,11 @@ final class Applicant {
     } else {
       askForProof(leader, this::takeProof, otherwise);
     }
+  }
+
+  /** Such a log would reach any floor that this leader sets, without having the entry. */
+  private boolean isPast(Report leader) {
+    return replica.state().last().term() > leader.state().term();
   }
 
   private void askForProof(Report leader, Consumer<LogPosition> proven, Runnable otherwise) {
@@ -230,8 +238,15 @@ final class Applicant {
    * roll is called again after it, since a leader may have been elected meanwhile.
    */
   private void enterWithoutLeader(RollCall roll, @Nullable Answer answer) {
-    Occasion occasion = roll.occasion().orElse(null);
-    if (occasion == null) {
+    // Only the witnesses know which of two histories is the cluster's, so they must be awaited.
+    boolean diverged = roll.hasDivergedFrom(replica.ancestry());
+    Occasion occasion = roll.occasion().map(it -> diverged ? Occasion.UNVOUCHED : it).orElse(null);
+    if (occasion == null && diverged) {
+      consult(
+          new Question(Occasion.UNVOUCHED, 0),
+          roll,
+          _ -> retry(Obstacles.tooFewVoters(roll), LONG_PAUSE));
+    } else if (occasion == null) {
       retry(Obstacles.tooFewVoters(roll), PAUSE);
     } else if (forked && !replica.state().last().reaches(roll.longestLog())) {
       retry(Obstacles.forked(roll), PAUSE);
@@ -308,6 +323,8 @@ final class Applicant {
         answer -> {
           if (answer.isEmpty()) {
             retry(witnesses.obstacle(), PAUSE);
+          } else if (replica.ancestry().bypasses(answer.get().acknowledged())) {
+            retry(Obstacles.abandoned(answer.get().acknowledged()), LONG_PAUSE);
           } else if (roll.longestLog().reaches(answer.get().acknowledged())) {
             confirmed.accept(answer.get());
           } else {

@@ -17,8 +17,9 @@ public record Boot(String name, long number) {
   private static final long LAST_SECOND = 1L << 32;
 
   /**
-   * A term above those of every earlier history of the group, also one that no disk or witness
-   * remembers. It rises by a leap each second, which is faster than a group's own terms do.
+   * Rises by a leap each second, which is faster than a group's own terms do. If the clock is
+   * right, a disk of an abandoned history is therefore merely outdated, and catches up. If not, its
+   * {@link Ancestry} keeps it out, and an operator must empty it.
    */
   static long termAt(long wallMillis) {
     return Math.clamp(wallMillis / 1000, 0, LAST_SECOND) * LEAP;

@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 public interface LocalReplica {
   ReplicaState state();
 
+  /** That of the durable log. */
+  Ancestry ancestry();
+
   /** Ends this run, so that its files are thrown away and fetched anew. */
   void discard();
 

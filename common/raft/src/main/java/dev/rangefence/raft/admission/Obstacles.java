@@ -58,6 +58,13 @@ final class Obstacles {
         .formatted(acknowledged.index(), acknowledged.term(), remedy);
   }
 
+  static String abandoned(LogPosition acknowledged) {
+    return ("this disk is from a history that the cluster abandoned when it went back in time: it"
+            + " went on without entry %d of term %d, which was acknowledged. Stop this node, empty"
+            + " its folder, and see \"Lost disks\" in deployment.md")
+        .formatted(acknowledged.index(), acknowledged.term());
+  }
+
   static String tooFewVoters(RollCall roll) {
     if (roll.hasSuccessors()) {
       return "this disk is a copy from before the group's ledgers were deleted, and catches up once"

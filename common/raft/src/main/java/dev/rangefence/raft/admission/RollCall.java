@@ -123,6 +123,11 @@ final class RollCall {
     return states().map(ReplicaState::last).reduce(LogPosition.START, LogPosition::max);
   }
 
+  /** Whether a peer's log ends in a term that this replica's {@code ancestry} has leapt over. */
+  boolean hasDivergedFrom(Ancestry ancestry) {
+    return peers().anyMatch(it -> ancestry.bypassesTermOf(it.state().last()));
+  }
+
   long highestTerm() {
     return states().mapToLong(ReplicaState::term).max().orElseThrow();
   }

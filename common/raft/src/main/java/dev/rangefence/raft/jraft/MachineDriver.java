@@ -57,6 +57,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   private final Loop loop;
   private final LeaderTerm<C, R> leaderTerm;
   private final Shelf shelf;
+  private final StoredAncestry ancestry;
   private final Executor workers;
   private final Consumer<Throwable> faults;
   private final Stopwatch applying;
@@ -74,6 +75,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
       Loop loop,
       LeaderTerm<C, R> leaderTerm,
       Shelf shelf,
+      StoredAncestry ancestry,
       Executor workers,
       Stopwatch applying,
       Consumer<Throwable> faults) {
@@ -81,6 +83,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     this.loop = loop;
     this.leaderTerm = leaderTerm;
     this.shelf = shelf;
+    this.ancestry = ancestry;
     this.workers = workers;
     this.applying = applying;
     this.faults = faults;
@@ -186,6 +189,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   public void onSnapshotSave(SnapshotWriter jraft, Closure done) {
     SnapshotMeta meta = jraft.getCurrentMeta();
     LogPosition end = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+    Bytes raftState = ancestry.addTo(meta);
     post(
             () -> {
               StateMachine.SnapshotWriter writer = machine.snapshot();
@@ -193,7 +197,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
               workers.execute(() -> {
                 try {
                   writer.writeTo(shelf.newDraft());
-                  shelf.publish(end, commandIndex, Bytes.wrap(meta.toByteArray()));
+                  shelf.publish(end, commandIndex, raftState);
                   done.run(
                       cutsLog
                           ? Status.OK()

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.admission.Admission;
+import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.raft.admission.LocalReplica;
 import dev.rangefence.raft.admission.ReplicaState;
 import dev.rangefence.raft.admission.Roster;
@@ -79,6 +80,11 @@ final class NodeView implements LocalReplica {
             && vitals.handicap == null
             && !context.disk().low(),
         context.disk().low());
+  }
+
+  @Override
+  public Ancestry ancestry() {
+    return new StoredAncestry(shelf, log).read();
   }
 
   @Override

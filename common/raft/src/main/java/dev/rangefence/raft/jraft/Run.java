@@ -104,6 +104,7 @@ final class Run<C, R> {
             group.loop(),
             leaderTerm,
             shelf,
+            new StoredAncestry(shelf, log),
             context.workers(),
             vitals.applying,
             faults);

@@ -49,6 +49,14 @@ final class SnapshotAdapter implements SnapshotStorage {
     this.context = context;
   }
 
+  static SnapshotMeta metaOf(Manifest manifest) {
+    try {
+      return SnapshotMeta.parseFrom(Raw.array(manifest.raftState()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   @Override
   public SnapshotWriter create() {
     return new Writer();
@@ -115,11 +123,7 @@ final class SnapshotAdapter implements SnapshotStorage {
 
     @Override
     public SnapshotMeta load() {
-      try {
-        return SnapshotMeta.parseFrom(Raw.array(manifest.raftState()));
-      } catch (InvalidProtocolBufferException e) {
-        throw new UncheckedIOException(e);
-      }
+      return metaOf(manifest);
     }
 
     @Override

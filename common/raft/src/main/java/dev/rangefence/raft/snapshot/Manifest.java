@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param position the last log entry that it stands in for
  * @param commandIndex a machine that has applied this much has no need of it
- * @param raftState what the Raft library wants kept with it
+ * @param raftState what the Raft library wants kept with it, and the ancestry of its entries
  */
 public record Manifest(LogPosition position, long commandIndex, Bytes raftState, List<Part> parts) {
   /** One file, with its CRC-32C. */

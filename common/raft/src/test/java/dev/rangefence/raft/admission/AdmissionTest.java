@@ -36,10 +36,15 @@ class AdmissionTest {
   private List<Member> founders;
   private LogPosition acknowledged = LogPosition.START;
   private boolean witnessesAnswer = true;
+  private boolean witnessesAreSkipped;
   private long promisedTerm;
   private Runnable whenAsked = () -> {};
 
-  private record Disk(Roster.Image roster, long term, LogPosition last) {}
+  private record Disk(Roster.Image roster, long term, Ancestry log) {
+    LogPosition last() {
+      return log.last();
+    }
+  }
 
   private final class Node implements LocalReplica {
     final Member member;
@@ -60,7 +65,7 @@ class AdmissionTest {
     }
 
     void wipe() {
-      disk = new Disk(Roster.Image.blank(member), 0, LogPosition.START);
+      disk = new Disk(Roster.Image.blank(member), 0, Ancestry.NONE);
     }
 
     void start() {
@@ -88,7 +93,7 @@ class AdmissionTest {
     }
 
     CompletableFuture<Boolean> store(Roster.Image image) {
-      disk = new Disk(image, disk.term(), disk.last());
+      disk = new Disk(image, disk.term(), disk.log());
       return CompletableFuture.supplyAsync(() -> true, loop);
     }
 
@@ -98,7 +103,7 @@ class AdmissionTest {
       followers()
           .forEach(node -> {
             node.leader = member.name();
-            node.disk = new Disk(node.disk.roster(), term, node.disk.last());
+            node.disk = new Disk(node.disk.roster(), term, node.disk.log());
           });
       acknowledged = prove().join().orElseThrow();
       settle();
@@ -117,8 +122,15 @@ class AdmissionTest {
         return completedFuture(Optional.empty());
       }
       LogPosition entry = new LogPosition(disk.term(), disk.last().index() + 1);
-      followers().forEach(node -> node.disk = new Disk(node.disk.roster(), entry.term(), entry));
+      followers()
+          .forEach(node ->
+              node.disk = new Disk(node.disk.roster(), entry.term(), node.disk.log().then(entry)));
       return completedFuture(Optional.of(entry));
+    }
+
+    @Override
+    public Ancestry ancestry() {
+      return disk.log();
     }
 
     @Override
@@ -134,7 +146,7 @@ class AdmissionTest {
     @Override
     public CompletableFuture<Boolean> raiseTerm(long term) {
       if (term > disk.term()) {
-        disk = new Disk(disk.roster(), term, disk.last());
+        disk = new Disk(disk.roster(), term, disk.log());
         leader = null;
       }
       return completedFuture(true);
@@ -293,7 +305,7 @@ class AdmissionTest {
             old.founders(),
             old.peers());
     node(1).lead();
-    node(0).disk = new Disk(later, node(0).disk.term(), node(0).disk.last());
+    node(0).disk = new Disk(later, node(0).disk.term(), node(0).disk.log());
     node(0).start();
     world.runFor(Duration.ofSeconds(10));
 
@@ -307,13 +319,90 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail("without a new id (G16), only the wall clock orders a forgotten history")
   void norIfTheWallClockWasSetBackBetweenThem() {
     assertTwoDisksThatWereGivenUpWait(Duration.ofHours(-1));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void disksFromAfterASnapshotOfEveryMachineSayWhyTheyStayOut(int returning) {
+    List<Disk> abandoned = goBackWithTheClock();
+    restartOn(abandoned.subList(0, returning));
+
+    assertThat(nodes.subList(0, returning))
+        .as("the abandoned")
+        .noneMatch(Node::follows)
+        .allMatch(node -> node.admission.obstacle().contains("abandoned"));
+  }
+
   @Test
-  void norIfTheDisksThatWereLeftKeptTheirRosters() {
+  void theyStayOutThoughEveryVoterAnswersAndNoWitnessDoes() {
+    List<Disk> abandoned = goBackWithTheClock();
+    witnessesAreSkipped = true;
+    node(0).disk = abandoned.get(0);
+    node(1).disk = abandoned.get(1);
+    // Each history may have drawn the higher boots for its own disks, so that none looks outdated.
+    List<Boot> boots = nodes.stream().map(AdmissionTest::storedBoot).toList();
+    restartOn(disks().stream().map(disk -> withBoots(disk, boots)).toList());
+
+    assertThat(nodes.subList(0, 2)).as("the abandoned").noneMatch(Node::follows);
+  }
+
+  @Test
+  void norDoesOneGetInThroughALeaderWithALowerTerm() {
+    List<Disk> abandoned = goBackWithTheClock();
+    // A peer's failed claim has left it as high a term, so this disk has not outrun them all.
+    node(1).disk = new Disk(node(1).disk.roster(), abandoned.get(0).term(), node(1).disk.log());
+    node(0).disk = withBoots(abandoned.get(0), node(0).roster.boots());
+    node(0).start();
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(nodes.subList(0, 1)).as("the abandoned").noneMatch(Node::follows);
+  }
+
+  @Test
+  void onceTheyAreEmptiedTheGroupResumesFromTheDiskThatIsLeft() {
+    restartOn(goBackWithTheClock().subList(0, 2));
+    LogPosition revocation = acknowledged;
+    foundAgainFrom(node(2).disk);
+
+    assertThat(disks())
+        .allMatch(it -> it.last().reaches(revocation) && !it.log().bypasses(revocation));
+  }
+
+  /** Every machine goes back to a snapshot, its clock too. Returns the abandoned disks. */
+  private List<Disk> goBackWithTheClock() {
+    found(3);
+    List<Disk> snapshot = disks();
+    List<Disk> abandoned = goOnAndGiveUp(Duration.ofHours(-1));
+    restartOn(snapshot);
+    node(2).lead();
+    assertThat(abandoned).allMatch(disk -> disk.last().reaches(acknowledged));
+    return abandoned;
+  }
+
+  private static Boot storedBoot(Node node) {
+    String name = node.member.name();
+    return new Boot(name, Boot.numberOf(name, node.disk.roster().boots()));
+  }
+
+  private static Disk withBoots(Disk disk, List<Boot> boots) {
+    Roster.Image was = disk.roster();
+    return new Disk(
+        new Roster.Image(
+            was.node(),
+            was.address(),
+            was.lineage(),
+            was.disk(),
+            boots,
+            was.founders(),
+            was.peers()),
+        disk.term(),
+        disk.log());
+  }
+
+  @Test
+  void withARightClockTheAbandonedDisksAreMerelyOutdated() {
     found(3);
     List<Disk> copies = disks();
     List<Disk> givenUp = goOnAndGiveUp(Duration.ofMinutes(1));
@@ -348,7 +437,7 @@ class AdmissionTest {
             old.boots(),
             old.founders(),
             old.peers());
-    node(0).disk = new Disk(cousin, givenUp.term(), givenUp.last());
+    node(0).disk = new Disk(cousin, givenUp.term(), givenUp.log());
     node(0).start();
     settle();
 
@@ -402,7 +491,7 @@ class AdmissionTest {
   }
 
   private static Disk withoutRoster(Node node) {
-    return new Disk(Roster.Image.blank(node.member), node.disk.term(), node.disk.last());
+    return new Disk(Roster.Image.blank(node.member), node.disk.term(), node.disk.log());
   }
 
   /** Step 2 of "Lost disks", after two disks were lost. Returns the first of those. */
@@ -417,7 +506,7 @@ class AdmissionTest {
     nodes.forEach(Node::kill);
     nodes.forEach(Node::wipe);
     node(2).formerLineage = left.roster().lineage();
-    node(2).disk = new Disk(Roster.Image.blank(node(2).member), left.term(), left.last());
+    node(2).disk = new Disk(Roster.Image.blank(node(2).member), left.term(), left.log());
     nodes.forEach(Node::start);
     world.runFor(Duration.ofSeconds(10));
     assertThat(followers()).hasSize(3);
@@ -532,7 +621,7 @@ class AdmissionTest {
     nodes.forEach(node -> node.leader = null);
     node(0).kill();
     long votedTerm = node(1).disk.term() + 1;
-    node(1).disk = new Disk(node(1).disk.roster(), votedTerm, node(1).disk.last());
+    node(1).disk = new Disk(node(1).disk.roster(), votedTerm, node(1).disk.log());
     node(0).start();
     settle();
 
@@ -545,7 +634,7 @@ class AdmissionTest {
     found(3);
     nodes.forEach(Node::kill);
     LogPosition tail = new LogPosition(acknowledged.term(), acknowledged.index() + 1);
-    node(0).disk = new Disk(node(0).disk.roster(), tail.term(), tail);
+    node(0).disk = new Disk(node(0).disk.roster(), tail.term(), node(0).disk.log().then(tail));
     nodes.forEach(Node::start);
     settle();
     node(0).kill();
@@ -559,7 +648,7 @@ class AdmissionTest {
   void aDiskWithOnlyItsRosterLeftIsNotIntact() {
     found(3);
     nodes.forEach(Node::kill);
-    node(1).disk = new Disk(node(1).disk.roster(), 0, LogPosition.START);
+    node(1).disk = new Disk(node(1).disk.roster(), 0, Ancestry.NONE);
     node(1).start();
     node(2).start();
     settle();
@@ -689,7 +778,9 @@ class AdmissionTest {
   private CompletableFuture<Witnesses.Answer> askWitnesses(Witnesses.Question question) {
     questions.add(question);
     whenAsked.run();
-    if (!witnessesAnswer) {
+    if (witnessesAreSkipped && question.occasion() == Witnesses.Occasion.EVERY_VOTER_ANSWERED) {
+      return Witnesses.NONE.ask(question);
+    } else if (witnessesAreSkipped || !witnessesAnswer) {
       return CompletableFuture.failedFuture(new IOException("no witness is up"));
     }
     promisedTerm = Math.max(promisedTerm, question.term());

@@ -460,7 +460,7 @@ class SnapshotTest {
   }
 
   /** Writes until each replica has taken three more snapshots, and so dropped its earlier log. */
-  private static void outrunTheLog(TestGroup group) {
+  static void outrunTheLog(TestGroup group) {
     for (int round = 0; round < 3; round++) {
       takeASnapshotEach(group);
     }

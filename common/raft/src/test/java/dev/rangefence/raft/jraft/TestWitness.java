@@ -23,6 +23,10 @@ final class TestWitness implements Witnesses {
         reachable ? new Answer(acknowledged, promisedTerm) : new Answer(LogPosition.START, 0));
   }
 
+  synchronized void remember(LogPosition only) {
+    acknowledged = only;
+  }
+
   /** Whether what {@code leader} has just answered may be acted on. */
   synchronized boolean accepts(Replica<?, ?> leader) {
     LogPosition position = leader.position();

@@ -29,7 +29,9 @@ public record Failure(Reason reason, String detail) {
     return new Failure(reason, server + ": " + refusal.description());
   }
 
-  /** Adds the server's cause, unless that is empty. A ban with a cause is not one of credentials. */
+  /**
+   * Adds the server's cause, unless that is empty. A ban with a cause is not one of credentials.
+   */
   public Failure causedBy(String cause) {
     if (cause.isEmpty()) {
       return this;
