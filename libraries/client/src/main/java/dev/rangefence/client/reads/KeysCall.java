@@ -106,7 +106,11 @@ public final class KeysCall extends Call {
 
   void start() {
     try {
-      connection.startRead(this);
+      if (listsAlone) {
+        connection.start(this); // It gets no receipt, so in the window it would hold up the reads.
+      } else {
+        connection.startRead(this);
+      }
     } catch (OutOfMemoryError full) {
       stopGrowing(); // It may never leave.
       throw full;
