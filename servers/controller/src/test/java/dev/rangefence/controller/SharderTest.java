@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.RangeInfo;
 import dev.rangefence.core.Interval;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,38 @@ class SharderTest extends Story {
   void steadyLoadCausesNoMoves() {
     offer(60, cluster.world.random()::nextLong);
     assertThat(cluster.status().moves()).isZero();
+  }
+
+  @Test
+  void rangesThatAreBusyOnlyWhileTheyLackReadLeasesComeToRest() {
+    List<Long> tags =
+        cluster
+            .world
+            .random()
+            .longs()
+            .filter(at -> a.equals(cluster.ownerAt(at)))
+            .limit(10)
+            .boxed()
+            .toList();
+    Map<Long, Owner> owners = new HashMap<>();
+    Map<Long, Integer> unleased = new HashMap<>();
+    long movesAtHalfTime = 0;
+    for (int tick = 0; tick < 2000; tick++) {
+      for (long tag : tags) {
+        Owner owner = cluster.ownerAt(tag);
+        if (owner != null) {
+          int reads = owner.equals(owners.put(tag, owner)) ? unleased.get(tag) * 99 / 100 : 5000;
+          unleased.put(tag, reads);
+          for (int sample = 0; sample < reads / 100; sample++) {
+            owner.agent.recordLoad(tag, 100);
+          }
+        }
+      }
+      cluster.runFor(seconds(0.1));
+      movesAtHalfTime = tick == 1000 ? cluster.status().moves() : movesAtHalfTime;
+    }
+
+    assertThat(cluster.status().moves()).isPositive().isEqualTo(movesAtHalfTime);
   }
 
   @Test

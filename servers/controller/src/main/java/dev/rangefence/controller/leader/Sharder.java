@@ -4,9 +4,12 @@ import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.control.lease.LoadReport.PositionLoad;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
+import dev.rangefence.core.Interval;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Splits, moves and merges ranges by their load.
@@ -21,6 +24,12 @@ final class Sharder {
 
   /** Two load reports, so that a round sees what the last one did. */
   static final Duration ROUND = Duration.ofSeconds(4);
+
+  /**
+   * A move ends a range's read leases, so the range is busy until clients have them again. Moving
+   * it for that load would go on for ever.
+   */
+  private static final Duration SETTLING = Duration.ofMinutes(2);
 
   /** A server with fewer operations a second than this needs no relief. */
   private static final double BUSY = 1000;
@@ -39,6 +48,8 @@ final class Sharder {
   private final Leader leader;
   private final RangeTable ranges;
   private List<ServerRecord> overloadedBefore = List.of();
+  private final Map<Interval, Long> movedInRound = new HashMap<>();
+  private long rounds;
   private long mergeCursor = Long.MIN_VALUE;
 
   Sharder(Leader leader) {
@@ -51,6 +62,8 @@ final class Sharder {
   }
 
   void round() {
+    rounds++;
+    movedInRound.values().removeIf(round -> rounds - round > SETTLING.dividedBy(ROUND));
     List<ServerRecord> servers = leader.leases.inState(State.UP);
     if (!leader.state.sharderOn() || servers.isEmpty()) {
       return;
@@ -101,7 +114,10 @@ final class Sharder {
               .orElse(server);
       float load = leader.loads.of(range);
       double room = Math.min(server.load - mean, OVERLOADED * mean - idlest.load);
-      if (load <= room && moved < MAX_MOVES_PER_SERVER) {
+      if (load <= room
+          && moved < MAX_MOVES_PER_SERVER
+          && !movedInRound.containsKey(range.interval())) {
+        movedInRound.put(range.interval(), rounds);
         leader
             .mover
             .start(range, idlest, PATIENCE)
