@@ -1,18 +1,17 @@
 # Lease a listing under its prefix's hash
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
-
-Evidence: a model, seeds with planted bugs, held stories, and one timed run.
+Evidence: a model, seeds with planted bugs, held stories, and `verify snapshots` and `verify upgrade`. [A check through nested groups](a-check-through-nested-groups.md) has the figures.
 
 ## The problem
 
-An Iceberg catalog kept each set as keys under a prefix, as the manual advised. Its check over 25 nested groups took 6.9 ms, where one recursive SQL query took 0.18 ms,
-and sets in one value 0.03 ms. A key could be leased and a page could not, so each group cost a round trip. The steps of a snapshot also ran one after another.
+A catalog kept each set as keys under a prefix, as the manual advised. Its hot check through nested groups took 1 to 10 ms, where one recursive SQL query took 0.1 to 0.25 ms,
+and sets in one value 0.025 ms. A key could be leased and a page could not, so each group cost a round trip. The steps of a snapshot also ran one after another.
+
+Commit 03daedd8, which was never released, has a first build of this. The tables name it where this one differs.
 
 ## In the client: a page is a key
 
-A page gets a name, a digest of its contents for a version, and its rows for a value. The table of copies, its memory bound and its policy, the rounds of a snapshot and
-shared copies then serve pages unchanged. The read set lost its separate slots for pages.
+A page gets a name, a digest of its contents for a version, and its rows for a value. The table of copies, the rounds of a snapshot and shared copies then serve pages unchanged.
 
 | Option | Judgement |
 |---|---|
@@ -24,35 +23,54 @@ All pages with one hash lie on one probe chain, so a listing of a million keys w
 Later pages are revalidated. A set that is checked on each query seldom has over 1,000 members.
 
 A digest is not quite a version: a key can come and go, and leave the page as it was. So a page follows the rule for an absence, and counts from its latest grant.
-Without that, a snapshot combines an empty page that was leased long ago with a value that held only while the page was not empty. A story holds that case.
+Without that, a snapshot combines an empty page that was leased long ago with a value that held only while the page was not empty.
+
+| For a version of 63 bits | Judgement |
+|---|---|
+| The highest version in the page, and the count | It looked exact. But commits land out of order, so a lower version can replace a deleted key |
+| A plain digest (the first build) | Whoever chooses keys finds two pages with one digest in 2^32 tries |
+| **SHA-256 over a secret of the client's and the page** | Eight bytes in each request, and nobody can search without the secret |
 
 Values are read as keys, in a second step of the same snapshot. They then have their own leases and are stored once, and a page's size stays bounded.
 The price is a second round trip where they are not leased. A check needs only the names.
+
+## On the wire: a page is a key too
+
+| Option | Judgement |
+|---|---|
+| A request for each page, with optional fields (the first build) | No new message. But copies, grants, timeouts, the window and hedged reads need a twin, and its reply would have to count recalls (R6) |
+| An optional field of a read that says which keys are prefixes | A server of 0.3.2 would skip it, and answer that the prefix has no value |
+| **A new message around a read** | A level of a check is one request to each server, with its keys. The server treats a page as a miss, and answers as for a key |
+
+A server of 0.3.2 refuses the new message. The client then asks that connection in the old way, a page at a time and with no lease, at the price of one round trip.
+The server shares one value among the late readers of a key. It must not do so for pages: equal pages can have different ages.
 
 ## At the owner: how a write finds the leases
 
 | Option | Judgement |
 |---|---|
 | Lease the whole tag | One line. But a catalog is one tag, and every commit of a table would recall every listing |
-| Lease only prefixes that end in a separator, and block each of them for each write | No state, but a cost for every tagged write, and a rule that users must learn |
-| A sorted index of leased prefixes | Exact, and could lease later pages. It keeps up to 4 KiB where a lease now takes 56 bytes, and needs a bound and an eviction of its own |
-| **The lengths of the leased prefixes, for each slice** | A write hashes the start of its keys at those lengths, and looks in the table that keys use. Where no prefix is leased it reads one field |
+| Lease only prefixes that end in a separator | No state, but a cost for every tagged write, and a rule that users must learn |
+| A sorted index of leased prefixes | Exact, and could lease later pages. It keeps up to 4 KiB for a lease, and needs a bound and an eviction of its own |
+| **The lengths of the offered prefixes, in 4,096 buckets by position** | A write hashes the start of its keys at those lengths, and looks in the table that keys use. Where no prefix was offered it reads one field |
 
-The lengths are forgotten when the slice has no lease left. Prefixes of over 512 bytes are not leased, which bounds a write's work.
+The first build forgot the lengths when no lease was left. This one keeps them until the process ends, so they belong to one loop and the lease table knows nothing of them.
+The price is a lookup for each such length in each later write. Prefixes of over 512 bytes are not leased, which bounds it. We did not time it.
 
 ## The grant spans two loops
 
-A key's grant registers the holder, looks at the entry again and sends, all in one turn of the link's loop. A page can be read only on its prefix's loop. Each of the three
-simple orders is wrong, and `model/read-leases.pml` has a counterexample for each:
+A key's grant registers the holder, looks at the entry again and sends, all in one turn of the link's loop. A page can be read only on its prefix's loop.
+The first build registered before the lookup, and gave the grant up if the link had carried any recall since. That window included a read of storage, and any key's recall closed it.
 
-| Left out | What happens |
-|---|---|
-| Registering before the lookup | A write comes and goes between the lookup and the registration, and recalls nobody |
-| Looking for claims | A write has done its recalls and waits for its turn. It has marked nothing yet, so the page is a hit |
-| Looking for a recall since the registration | The recall overtakes the grant, and the client acknowledges a lease that it does not have yet |
+Now the prefix's loop makes an offer with the page, and the link's loop registers and then tests the offer. Only a recall of that prefix's bucket voids it. Each part is needed:
 
-We first meant to ask whether the holder's row was still held. But a second request can register it again after the recall, which hides that recall from the first.
-So any recall on the link in between forfeits the grant. The window is two hops between loops, and the next read asks again.
+| Left out | What happens | Caught by, besides `model/read-leases.pml` |
+|---|---|---|
+| Looking for claims | A write has done its recalls and waits for its turn. It has marked nothing yet, so the page is a hit | Seeds, and a story |
+| Voiding by a recall | A write comes between the lookup and the registration, and recalls nobody | 23 of 150 seeds |
+| Looking at the tenure | A move has done its recalls, and the new owner writes | A story. Some seed in 1,000 does, but none of the first 150, since the tenure's end recalls again |
+
+The usual seeds list with a random page size between many writes. So a new family of seeds lists often, and around each write.
 
 ## Steps side by side
 
@@ -60,18 +78,16 @@ So any recall on the link in between forfeits the grant. The window is two hops 
 |---|---|
 | Gather the steps that begin while one is out, and send them next | Two round trips a level, since the first step leaves alone |
 | Hold steps until the function or callback returns | A function that waits for its own step would hang |
-| **A step joins the open query** | Its request leaves at once. All end together, which costs little, since each must be proven with the others anyway |
+| A step joins the open query (the first build) | A query must grow in any round, and a state machine hands the set between threads |
+| **A step reads at once into a set of its own, and is proven in its turn** | An answer's span (S4) is true whichever set holds it. The query and the chain of futures stay as they were |
 
-## Figures
+## 100,000 keys in one snapshot
 
-A local cluster on 8 virtual cores, one blocking caller, and medians of the last of three turns of 1.5 s. Each level is one `listAll` or `getAll`, and a last step reads a grant for each group.
+The limit of 8,192 hid that each step copied, weighed and went over the whole set. The set now grows by doubling, and keeps running totals.
+A step counts against the client's limit on open work by its new keys alone. The new limit, 131,072, is half of that one.
 
-| Groups | Listings, leased | One value, leased | Listings, no copies | One value, no copies |
-|---|---|---|---|---|
-| 3 | 4.6 µs | 3.3 µs | 5.4 ms | 2.5 ms |
-| 25, three to a parent | 22 µs | 19 µs | 7.4 ms | 4.2 ms |
-| 241, three to a parent | 187 µs | 158 µs | 16 ms | 9.3 ms |
-| 25 in a chain | 41 µs | 38 µs | 35 ms | 18 ms |
+## What is weak
 
-That machine's round trips were slow. The columns without copies show that a page which travels costs about twice a key: it has a message of its own, and changes loops twice at the owner.
-Overlapping reads of one page do not share a request either. Neither matters while pages are leased.
+- Each page that travels changes loops twice at the owner, and has a reply of its own.
+- Linked mode lists through its client, also under its own tags. So the function of such a snapshot starts twice.
+- A move ends the leases of a whole tag, and each is taken again by a read of its own.

@@ -217,11 +217,6 @@ class PlantedBugsTest {
   }
 
   @Test
-  void withAnOfferThatOutlastsAReleaseAClientReadsAStalePage() {
-    assertCaughtInPages(new Mutant("cache.keys.PrefixLeases", "isServedIn", Mutant::returnTrue));
-  }
-
-  @Test
   void withAStateThatReturnsTakenForUnbrokenAReadIsTorn() {
     assertCaughtInPages(new Mutant("client.copies.PageNames", "mayReturn", Mutant::returnFalse));
   }

@@ -10,6 +10,7 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.Copies;
+import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
@@ -270,6 +271,49 @@ class SnapshotStoriesTest {
     assertThatThrownBy(read::join).hasCauseInstanceOf(ArithmeticException.class);
     assertThatThrownBy(() -> leaked.getFirst().getAsync(ADA))
         .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void aColdWalkTakesOneRoundTripForEachLevelWhateverTravelsBesideIt() {
+    int levels = 4;
+    for (int member = 2; member < 1 << levels; member++) {
+      put(Key.of("{" + member / 2 + "}/in/" + member), "");
+    }
+    world.runFor(ofSeconds(1));
+    world.await(
+        reader.getAllAsync(IntStream.range(0, 99).mapToObj(i -> Key.of("{" + i + "}")).toList()));
+
+    CompletableFuture<Integer> groups =
+        reader.snapshotAsync(view -> {
+          CompletableFuture<?> beside = CompletableFuture.completedFuture(null);
+          for (Key key : List.of(ADA, SECRET, Key.of("{group}none"), Key.of("{secret}none"))) {
+            beside = beside.thenCompose(_ -> view.getAsync(key));
+          }
+          return countAbove(view, List.of("1")).thenCombine(beside, (count, _) -> count);
+        });
+    int roundTrips = 0;
+    world.wires().hold("*", "reader");
+    for (; !groups.isDone(); roundTrips++) {
+      world.runFor(ofMillis(10));
+      world.wires().hold("reader", "*");
+      world.wires().release("*", "reader");
+      world.runFor(ofMillis(2));
+      world.wires().hold("*", "reader");
+      world.wires().release("reader", "*");
+    }
+
+    assertThat(groups).isCompletedWithValue((1 << levels) - 2);
+    assertThat(roundTrips).isEqualTo(levels);
+  }
+
+  private static CompletableFuture<Integer> countAbove(Snapshot view, List<String> members) {
+    return view.listAllAsync(
+            members.stream().map(it -> ListCursor.of(Prefix.of("{" + it + "}/in/"))).toList())
+        .thenApply(pages -> pages.stream().flatMap(page -> page.names().stream()).toList())
+        .thenCompose(above ->
+            above.isEmpty()
+                ? CompletableFuture.completedFuture(0)
+                : countAbove(view, above).thenApply(count -> count + above.size()));
   }
 
   @Test

@@ -164,11 +164,12 @@ public final class Load implements AutoCloseable {
   }
 
   /** Reads in several steps, and retries {@code wanted} if that fails. */
-  public <T> void readInSteps(
+  public <T> CompletableFuture<T> readInSteps(
       RecordedClient sender,
       List<Key> wanted,
       Function<RecordedSnapshot, CompletableFuture<T>> steps) {
-    watchRead(wanted, () -> recorder.readInSteps(sender.name(), sender.client(), wanted, steps));
+    return watchRead(
+        wanted, () -> recorder.readInSteps(sender.name(), sender.client(), wanted, steps));
   }
 
   /** Sends any kind of read, and retries {@code wanted} if that fails. */

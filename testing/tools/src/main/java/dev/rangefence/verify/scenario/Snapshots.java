@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Two keys on two servers take 400 writes a second each, so that they have always changed by the
  * time that a read could confirm them. Reads of both must still end, and be of one instant: with a
  * slow server, with a dead or a paused one, with one that a client cannot reach, and while the keys
- * move.
+ * move. {@link Memberships} meet the same faults.
  */
 final class Snapshots implements Scenario {
   private static final int WRITES_PER_KEY = 400;
@@ -43,6 +43,8 @@ final class Snapshots implements Scenario {
     run.admin().setSharder(false).join();
     place(run, hot, 0);
 
+    Memberships members = new Memberships(run);
+    members.start();
     long startNanos = run.step("400 writes a second on each of two keys", () -> {});
     load.stream(2 * WRITES_PER_KEY, hot, load::put);
     load.stream(READS, sender -> load.read(sender, hot));
@@ -72,12 +74,14 @@ final class Snapshots implements Scenario {
     try (Churner _ = run.churn(Churn.MOVES_PER_MINUTE)) {
       for (int turn = 1; run.recorder().nanos() - movesNanos < phase.toNanos(); turn++) {
         place(run, hot, turn);
+        place(run, members.keys().subList(0, 1), turn);
         Waiting.sleep(BETWEEN_MOVES);
       }
     }
 
     for (NodeFault fault : List.of(NodeFault.KILL, NodeFault.PAUSE)) {
       place(run, hot, 0);
+      place(run, members.keys(), 0);
       Episode.of(fault, _ -> caches.getFirst()).play(run, onePhase);
       Episode.recover(run);
     }
@@ -85,6 +89,7 @@ final class Snapshots implements Scenario {
     RecentOperations ofHot = RecentOperations.since(run.recorder(), startNanos).of(hot);
     long commits = ofHot.where(Operation::isCommit).operations().size();
     run.expectNoFailedRead();
+    members.judge();
     run.figure("hot_writes_per_second", commits * 1e9 / (run.recorder().nanos() - startNanos));
     run.figure(
         "slowest_hot_read_ms",
