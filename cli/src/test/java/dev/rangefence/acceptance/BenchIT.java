@@ -8,6 +8,7 @@ import dev.rangefence.bench.deploy.Peers;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,6 +134,24 @@ class BenchIT {
         .allMatch(ratio -> ratio > 0)
         .isSortedAccordingTo(Comparator.reverseOrder());
     assertThat(rows).allSatisfy(row -> assertThat(row.path("errors").asInt(-1)).isZero());
+  }
+
+  @Test
+  void groupsComparesEveryAnswerOfEachSystem() {
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
+
+    JsonNode rows =
+        bench("groups --json --users 20 --tables 300 --runs 1 --duration 200ms --warm-up 1s")
+            .exits(0)
+            .json()
+            .path("rows");
+
+    assertThat(rows)
+        .hasSize(10)
+        .allSatisfy(row -> {
+          assertThat(row.path("wrong_answers").asInt(-1)).isZero();
+          assertThat(row.path("runs").path(0).path("p50_micros").asDouble()).isPositive();
+        });
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.rangefence.bench.deploy.Fault;
 import dev.rangefence.bench.deploy.RemotePeer;
 import dev.rangefence.bench.deploy.RunningCluster;
 import dev.rangefence.bench.driver.Endpoint;
+import dev.rangefence.bench.groups.GroupsCommand;
 import dev.rangefence.bench.linked.LinkedCommand;
 import dev.rangefence.bench.report.RunResult;
 import dev.rangefence.bench.storage.StorageBenchCommand;
@@ -49,7 +50,8 @@ import picocli.CommandLine.Spec;
       AppServerCommand.class,
       MergeCommand.class,
       StorageBenchCommand.class,
-      LinkedCommand.class
+      LinkedCommand.class,
+      GroupsCommand.class
     })
 public final class BenchCommand implements Callable<Integer> {
   private static final int RUNS_WITH_PEERS = 3;
