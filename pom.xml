@@ -19,6 +19,7 @@
     <!-- What applications link -->
     <module>libraries/client</module>
     <module>libraries/control</module>
+    <module>libraries/decoder</module>
     <module>libraries/linked</module>
     <!-- What servers run -->
     <module>servers/cache</module>
@@ -160,6 +161,11 @@
       <dependency>
         <groupId>dev.rangefence</groupId>
         <artifactId>rangefence-control</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.rangefence</groupId>
+        <artifactId>rangefence-decoder</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

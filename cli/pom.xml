@@ -17,6 +17,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-decoder</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-launcher</artifactId>
     </dependency>
     <dependency>

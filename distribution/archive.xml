@@ -66,6 +66,10 @@
       <outputDirectory>javadoc/client</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>${project.basedir}/../libraries/decoder/target/reports/apidocs</directory>
+      <outputDirectory>javadoc/decoder</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/../libraries/linked/target/reports/apidocs</directory>
       <outputDirectory>javadoc/linked</outputDirectory>
     </fileSet>

@@ -1,8 +1,6 @@
 # Keeping decoded values
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
-
-Evidence: tests on real clusters, through the client and in linked mode. The two timings below are a user's, not repeated.
+Evidence: unit tests, and one on a real cluster. The two timings below are a user's, not repeated.
 
 ## The problem
 
@@ -18,6 +16,8 @@ A cache of parsed objects is easy to write, and easy to write stale.
 | A cache keyed by key and version | Dead versions keep their popularity, so the admission policy prefers them to the live one |
 | Compare the bytes instead of the version | Safe even across clusters, but it keeps each value twice, and costs a hit in proportion to its size |
 | **Read as usual, and keep one version and its object for each key, in Caffeine** | Freshness rests on the read alone. No other class of the client changed |
+
+It is a module of its own, so that only those who use it depend on Caffeine.
 
 A `Decoder` is bound to one client, because versions mean nothing across clusters: those that 0.1.0 founded all start at the same token.
 A cluster that is created anew in an old one's place starts at a random token, which conditional writes rely on too.

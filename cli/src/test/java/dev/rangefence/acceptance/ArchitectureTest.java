@@ -38,6 +38,7 @@ class ArchitectureTest {
           entry("raft", List.of()),
           entry("store", List.of()),
           entry("client", List.of("net", "protocol")),
+          entry("decoder", List.of("client")),
           entry("node", List.of("net")),
           entry("faults", List.of("net")),
           entry("postgres", List.of("store")),
@@ -163,6 +164,7 @@ class ArchitectureTest {
             "dev.rangefence.core",
             "dev.rangefence.net",
             "dev.rangefence.client",
+            "dev.rangefence.decoder",
             "dev.rangefence.linked");
     assertThat(
             SHIPPED.stream()

@@ -1,0 +1,5 @@
+/** Values as objects, each version parsed once. */
+@NullMarked
+package dev.rangefence.decoder;
+
+import org.jspecify.annotations.NullMarked;
