@@ -3,40 +3,39 @@ package example;
 import static dev.rangefence.client.Condition.ifAbsent;
 import static dev.rangefence.client.Condition.ifPresent;
 import static dev.rangefence.client.Condition.ifVersion;
+import static example.Names.checked;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.ConflictException;
-import dev.rangefence.client.Listing;
+import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteException;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /**
- * Schemas, their tables, and the groups that may read each table. It keeps no state of its own, so
- * any number of processes can serve one catalog.
+ * Schemas, their tables, and the {@link Groups} that may read each table. It keeps no state of its
+ * own, so any number of processes can serve one catalog.
  *
  * <pre>
  * {CATALOG}/schema/SCHEMA
  * {CATALOG}/table/SCHEMA/TABLE   the table's id, which a rename keeps
  * {CATALOG}/grant/ID/GROUP
- * {USER}/group/GROUP
- * {USER}/left                    the group that the user last left
+ * {CATALOG}/by/GROUP/ID          the same grants, by group
  * </pre>
  *
  * <p>A change returns false, having done nothing, if what it needs was not so or a rival changed it
  * first. It throws if it was refused, or if its outcome is unknown.
  */
 public final class Catalog {
-  private static final Pattern NAME = Pattern.compile("[\\w.-]{1,128}");
+  /** Each has two keys. */
+  private static final int GRANTS_PER_BATCH = 500;
 
   private final RangefenceClient client;
   private final String tag;
@@ -90,11 +89,12 @@ public final class Catalog {
     if (!id.found() || !commit(new Batch().check(key, ifVersion(id.version())).delete(key))) {
       return false;
     }
-    for (List<Key> grants = client.list(grantsOn(id)).keys();
-        !grants.isEmpty();
-        grants = client.list(grantsOn(id)).keys()) {
+    ListCursor some = ListCursor.of(grantsOn(id)).limit(GRANTS_PER_BATCH);
+    for (List<String> groups = client.list(some).names();
+        !groups.isEmpty();
+        groups = client.list(some).names()) {
       Batch batch = new Batch();
-      grants.forEach(batch::delete);
+      groups.forEach(group -> batch.delete(grantKey(id, group)).delete(indexKey(id, group)));
       client.commit(batch);
     }
     return true;
@@ -102,7 +102,7 @@ public final class Catalog {
 
   /** The names of a schema's tables, in order and as of one instant. */
   public List<String> listTables(String schema) {
-    return client.snapshot(view -> namesUnder(view, tablesOf(schema)));
+    return client.snapshot(view -> Names.in(view, List.of(tablesOf(schema))));
   }
 
   /** Whoever decides on a grant reads this first. Each revocation changes it. */
@@ -120,7 +120,11 @@ public final class Catalog {
     Versioned id = client.get(key);
     return id.found()
         && id.version().equals(seen)
-        && commit(new Batch().check(key, ifVersion(seen)).put(grantKey(id, group), Bytes.EMPTY));
+        && commit(
+            new Batch()
+                .check(key, ifVersion(seen))
+                .put(grantKey(id, group), Bytes.EMPTY)
+                .put(indexKey(id, group), Bytes.EMPTY));
   }
 
   /** It writes the table again, so that a grant that is still on its way meets a conflict. */
@@ -132,58 +136,40 @@ public final class Catalog {
             new Batch()
                 .check(key, ifVersion(id.version()))
                 .put(key, id.value())
-                .delete(grantKey(id, group)));
-  }
-
-  /** Whoever decides on a join reads this first. Each leave changes it. */
-  public Version userVersion(String user) {
-    return client.get(lastLeft(user)).version();
-  }
-
-  /** Takes the {@link #userVersion} that the decision rests on, as a grant does. */
-  public boolean join(String user, String group, Version seen) throws WriteException {
-    return commit(
-        new Batch()
-            .check(lastLeft(user), ifVersion(seen))
-            .put(under(groupsOf(user), group), Bytes.EMPTY));
-  }
-
-  /** As with a revocation, a join that is still on its way meets a conflict. */
-  public void leave(String user, String group) throws WriteException {
-    client.commit(
-        new Batch().put(lastLeft(user), Bytes.utf8(group)).delete(under(groupsOf(user), group)));
+                .delete(grantKey(id, group))
+                .delete(indexKey(id, group)));
   }
 
   /** Whether, at one instant during this call, the user was in a group that had a grant. */
   public boolean mayRead(String user, String schema, String table) {
+    Key key = tableKey(schema, table);
     return client.snapshot(view -> {
-      Versioned id = view.get(tableKey(schema, table));
-      if (!id.found()) {
-        return false;
-      }
-      List<String> groups = namesUnder(view, groupsOf(user));
-      List<Key> grants = groups.stream().map(group -> grantKey(id, group)).toList();
-      return view.getAll(grants).stream().anyMatch(Versioned::found);
+      // These travel beside the groups, and are at hand when they are asked for again.
+      view.getAsync(key).thenCompose(id -> view.listAsync(grantsOn(id)));
+      Set<String> groups = Groups.above(view, user);
+      Versioned id = view.get(key);
+      return id.found()
+          && Names.in(view, List.of(grantsOn(id))).stream().anyMatch(groups::contains);
     });
   }
 
+  /** The ids of all the tables that the user may read, as of one instant. */
+  public Set<String> readableBy(String user) {
+    return client.snapshot(view ->
+        Set.copyOf(Names.in(view, Groups.above(view, user).stream().map(this::grantsTo).toList())));
+  }
+
   private boolean commit(Batch batch) throws WriteException {
+    return commit(client, batch);
+  }
+
+  static boolean commit(RangefenceClient client, Batch batch) throws WriteException {
     try {
       client.commit(batch);
       return true;
     } catch (ConflictException e) {
       return false;
     }
-  }
-
-  private static List<String> namesUnder(Snapshot view, Prefix prefix) {
-    Listing page = view.list(prefix);
-    List<Key> keys = new ArrayList<>(page.keys());
-    while (page.next().isPresent()) {
-      page = view.list(page.next().get());
-      keys.addAll(page.keys());
-    }
-    return keys.stream().map(key -> key.toUtf8().substring(prefix.asKey().length())).toList();
   }
 
   private Key schemaKey(String schema) {
@@ -195,7 +181,7 @@ public final class Catalog {
   }
 
   private Key tableKey(String schema, String table) {
-    return under(tablesOf(schema), table);
+    return Names.keyOf(tablesOf(schema), table);
   }
 
   private Prefix grantsOn(Versioned id) {
@@ -203,26 +189,14 @@ public final class Catalog {
   }
 
   private Key grantKey(Versioned id, String group) {
-    return under(grantsOn(id), group);
+    return Names.keyOf(grantsOn(id), group);
   }
 
-  private static Prefix groupsOf(String user) {
-    return Prefix.of("{" + checked(user) + "}/group/");
+  private Prefix grantsTo(String group) {
+    return Prefix.of(tag + "/by/" + checked(group) + "/");
   }
 
-  private static Key lastLeft(String user) {
-    return Key.of("{" + checked(user) + "}/left");
-  }
-
-  private static Key under(Prefix prefix, String name) {
-    return Key.of(prefix.asKey().toUtf8() + checked(name));
-  }
-
-  /** A name with a slash or a brace could reach another object's keys. */
-  private static String checked(String name) {
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException("a name is 1 to 128 letters, digits, '_', '.' or '-'");
-    }
-    return name;
+  private Key indexKey(Versioned id, String group) {
+    return Names.keyOf(grantsTo(group), id.value().toUtf8());
   }
 }

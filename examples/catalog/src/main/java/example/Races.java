@@ -27,6 +27,8 @@ public final class Races {
   private final String name = "races-" + UUID.randomUUID();
   private final Catalog one;
   private final Catalog other;
+  private final Groups groups;
+  private final Groups othersGroups;
   private int anomalies;
 
   private Races(ExecutorService threads, RangefenceClient first, RangefenceClient second) {
@@ -34,6 +36,8 @@ public final class Races {
     this.client = first;
     this.one = new Catalog(first, name);
     this.other = new Catalog(second, name);
+    this.groups = new Groups(first);
+    this.othersGroups = new Groups(second);
   }
 
   public static void main(String[] args) throws Exception {
@@ -51,6 +55,7 @@ public final class Races {
       races.renameAgainstList();
       races.lateGrantAgainstRevoke();
       races.dropTableWithManyGrants();
+      races.joinAgainstLeave();
       races.leaveAndGrantAgainstMayRead(args[0]);
     } finally {
       threads.shutdownNow();
@@ -93,11 +98,11 @@ public final class Races {
     one.createSchema("late");
     one.createTable("late", "t");
     Version table = one.tableVersion("late", "t");
-    Version user = one.userVersion(eve);
+    Version user = groups.versionOf(eve);
     other.revoke("late", "t", "staff");
-    other.leave(eve, "staff");
+    othersGroups.leave(eve, "staff");
     int wrong = one.grant("late", "t", "staff", table) ? 1 : 0;
-    wrong += one.join(eve, "staff", user) ? 1 : 0;
+    wrong += groups.join(eve, "staff", user) ? 1 : 0;
     report("a delayed grant or join undid a revocation", wrong, 2);
   }
 
@@ -113,6 +118,24 @@ public final class Races {
     report("a table with many grants was not dropped whole", dropped && clean ? 0 : 1, 1);
   }
 
+  private void joinAgainstLeave() throws Exception {
+    String joe = "joe-" + name;
+    String club = "club-" + name;
+    int wrong = 0;
+    for (int round = 0; round < ROUNDS; round++) {
+      Future<Boolean> joined =
+          threads.submit(() -> {
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(5_000_000));
+            return othersGroups.join(joe, club, othersGroups.versionOf(joe));
+          });
+      groups.leave(joe, club);
+      joined.get();
+      boolean isIn = client.snapshot(view -> Groups.above(view, joe)).contains(club);
+      wrong += isIn == groups.membersOf(club).contains(joe) ? 0 : 1;
+    }
+    report("a member was missing from the group's list", wrong, ROUNDS);
+  }
+
   private void renameAgainstList() throws Exception {
     one.createSchema("renames");
     one.createTable("renames", "a");
@@ -122,14 +145,16 @@ public final class Races {
         () -> other.listTables("renames").size() == 1);
   }
 
-  /** Ada is never in her group while it has a grant. Bob's group always has one. */
+  /** Ada is never in her group while it has a grant. Bob's group is in one that always has. */
   private void leaveAndGrantAgainstMayRead(String seeds) throws Exception {
     String ada = "ada-" + name;
     String bob = "bob-" + name;
     one.createSchema("hr");
     one.createTable("hr", "pay");
     one.grant("hr", "pay", "payroll", one.tableVersion("hr", "pay"));
-    one.join(bob, "payroll", one.userVersion(bob));
+    String clerks = "clerks-" + name;
+    groups.join(bob, clerks, groups.versionOf(bob));
+    groups.join(clerks, "payroll", groups.versionOf(clerks));
     try (Loops loops = new Loops("reader", 1)) {
       Loop loop = loops.next();
       try (RangefenceClient slow =
@@ -138,14 +163,17 @@ public final class Races {
         watch(
             "Ada could read the table, or Bob could not",
             () -> {
-              one.join(ada, "staff", one.userVersion(ada));
-              one.leave(ada, "staff");
+              groups.join(ada, "staff", groups.versionOf(ada));
+              groups.leave(ada, "staff");
               return one.grant("hr", "pay", "staff", one.tableVersion("hr", "pay"))
                   && one.revoke("hr", "pay", "staff");
             },
             () -> {
               stallSoon(loop);
-              return !reader.mayRead(ada, "hr", "pay") && reader.mayRead(bob, "hr", "pay");
+              return !reader.mayRead(ada, "hr", "pay")
+                  && reader.mayRead(bob, "hr", "pay")
+                  && other.readableBy(ada).isEmpty()
+                  && other.readableBy(bob).size() == 1;
             });
       }
     }

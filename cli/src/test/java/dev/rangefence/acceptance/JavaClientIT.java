@@ -5,8 +5,11 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.client.Batch;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ConflictException;
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
@@ -16,13 +19,17 @@ import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.decoder.Decoder;
 import java.io.File;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -100,6 +107,46 @@ class JavaClientIT {
   }
 
   @Test
+  void oneSnapshotListsAndReadsAHundredThousandKeys() throws Exception {
+    List<ListCursor> folders = new ArrayList<>();
+    for (int folder = 0; folder < 100; folder++) {
+      String prefix = "{realm" + folder % 10 + "}/" + folder + "/";
+      Batch batch = new Batch();
+      IntStream.range(0, 1000).forEach(i -> batch.put(Key.of(prefix + i), Bytes.utf8(prefix + i)));
+      client.commit(batch);
+      folders.add(ListCursor.of(Prefix.of(prefix)).withValues());
+    }
+
+    List<Listing> pages = client.listAllAsync(folders, Duration.ofMinutes(1)).join();
+
+    assertThat(pages)
+        .hasSize(100)
+        .allSatisfy(page ->
+            assertThat(page.values())
+                .map(Versioned::value)
+                .hasSize(1000)
+                .isEqualTo(page.keys().stream().map(Key::bytes).toList()));
+  }
+
+  @Test
+  void aDecoderGivesOneObjectForEachVersionByEveryKindOfRead() throws Exception {
+    Key key = Key.of("decoded");
+    Decoder<String> texts = Decoder.of(client, Bytes::toUtf8, 1 << 20);
+    for (String text : List.of("one", "two")) {
+      client.put(key, Bytes.utf8(text));
+      String first = texts.get(key).orElseThrow();
+      List<Optional<String>> later = new ArrayList<>(texts.getAll(List.of(key)));
+      later.add(client.snapshot(view -> texts.get(view, key)));
+      later.addAll(client.snapshot(view -> texts.getAll(view, List.of(key))));
+
+      assertThat(first).isEqualTo(text);
+      assertThat(later).hasSize(3).allSatisfy(each -> assertThat(each).containsSame(first));
+    }
+    client.delete(key);
+    assertThat(texts.get(key)).isEmpty();
+  }
+
+  @Test
   void aClientOfAnotherClusterIsToldSo() {
     try (RangefenceClient stranger =
         RangefenceClient.builder(cluster.addresses(Role.CACHE)).cluster("other").build()) {
@@ -119,7 +166,7 @@ class JavaClientIT {
   @Test
   void theCatalogExampleRacesItselfAndFindsNoAnomaly() throws Exception {
     assertThat(runExample("catalog", "Races").lines().filter(line -> line.contains(" times in ")))
-        .hasSize(6)
+        .hasSize(7)
         .allMatch(line -> line.startsWith("0 times"));
   }
 
