@@ -28,6 +28,10 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-classes</artifactId>
+    </dependency>
     <!-- Netty uses BoringSSL wherever it finds it, in place of the JDK's slower TLS. -->
     <dependency>
       <groupId>io.netty</groupId>

@@ -6,6 +6,7 @@ module dev.rangefence.wire {
   requires io.netty.codec;
   requires io.netty.common;
   requires io.netty.handler;
+  requires io.netty.tcnative.classes.openssl;
   requires io.netty.transport.classes.epoll;
   requires io.netty.transport.unix.common;
   requires java.naming;

@@ -11,21 +11,41 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A fixed number of real loops, each a daemon thread that also does its links' I/O. */
 public final class Loops implements AutoCloseable {
+  /** With more, they would only wait for the loop's lock. */
+  private static final int MAX_SPARES = 3;
+
   private final EventLoopGroup group;
   private final List<Loop> loops;
   private final AtomicInteger turn = new AtomicInteger();
 
   public Loops(String name, int count) {
-    group = Sockets.newLoops(count, new DefaultThreadFactory(name, true));
+    this(name, count, 0);
+  }
+
+  private Loops(String name, int count, int spares) {
+    ThreadFactory threads = new DefaultThreadFactory(name, true);
+    group = Sockets.newLoops(count, threads);
     List<Loop> made = new ArrayList<>();
     for (EventExecutor executor : group) {
-      made.add(new NettyLoop((EventLoop) executor));
+      NettyLoop loop = new NettyLoop((EventLoop) executor, spares, threads);
+      executor.terminationFuture().addListener(ended -> loop.release());
+      made.add(loop);
     }
     loops = List.copyOf(made);
+  }
+
+  /**
+   * One loop that spare threads help while its sockets' work queues. Its tasks and callbacks still
+   * run one at a time, but not all on one thread. Handlers on its {@link #group} are not on the
+   * loop.
+   */
+  public static Loops oneWithSpares(String name) {
+    return new Loops(name, 1, Math.min(MAX_SPARES, Runtime.getRuntime().availableProcessors() / 2));
   }
 
   public List<Loop> list() {

@@ -8,7 +8,7 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.net.internal.DialedLink;
+import dev.rangefence.net.internal.DialedHandshake;
 import dev.rangefence.net.internal.HostLookup;
 import dev.rangefence.net.internal.UnopenedLink;
 import io.netty.channel.ChannelException;
@@ -43,9 +43,9 @@ public final class NettyNetwork implements Network {
   @Override
   public <M> Link<M> connect(
       Address address, Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
-    DialedLink<M> link;
+    DialedHandshake<M> handshake;
     try {
-      link = new DialedLink<>(protocol, loop, security, identity, affiliation);
+      handshake = new DialedHandshake<>(protocol, loop, security, identity, affiliation);
     } catch (ChannelException noSocket) {
       Closure why =
           Closure.lost(
@@ -54,9 +54,7 @@ public final class NettyNetwork implements Network {
       loop.execute(() -> receiver.onClosed(why));
       return new UnopenedLink<>(loop);
     }
-    link.deliverTo(receiver);
-    link.dial(resolve(address));
-    return link;
+    return handshake.dial(resolve(address), receiver);
   }
 
   @Override

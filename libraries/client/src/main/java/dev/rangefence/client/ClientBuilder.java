@@ -181,7 +181,7 @@ public final class ClientBuilder {
     if (loop != null) {
       return new RoutingClient(settings, links, loop, () -> {});
     }
-    Loops own = new Loops("rangefence-" + identity.name(), 1);
+    Loops own = Loops.oneWithSpares("rangefence-" + identity.name());
     return new RoutingClient(settings, links, own.next(), own::close);
   }
 

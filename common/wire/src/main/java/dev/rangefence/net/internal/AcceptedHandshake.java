@@ -1,6 +1,5 @@
 package dev.rangefence.net.internal;
 
-import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.link.Closure;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -13,13 +12,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** The accepting end's handshake: preamble, TLS, hello. A stranger gets 4 KiB and 10 seconds. */
-final class AcceptedHandshake extends FramedHandler {
+final class AcceptedHandshake extends Handshake {
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
 
   private final AccessCheck access;
   private final Map<String, Offer<?>> offers;
   private final Future<?> deadline;
-  private boolean admitted;
 
   private AcceptedHandshake(Channel channel, AccessCheck access, Map<String, Offer<?>> offers) {
     super(channel);
@@ -37,17 +35,9 @@ final class AcceptedHandshake extends FramedHandler {
   }
 
   @Override
-  public int maxFrameBytes() {
-    return Control.MAX_FRAME_BYTES;
-  }
-
-  @Override
-  public void onFrame(long call, ByteBuf body) {
-    if (ended()) {
-      return;
-    }
-    if (admitted || !(Control.CODEC.decode(body) instanceof Control.Hello hello)) {
-      throw new MalformedException("a handshake out of turn");
+  void onControl(Control message) {
+    if (!(message instanceof Control.Hello hello)) {
+      throw outOfTurn();
     }
     Offer<?> offer = offers.get(hello.protocol());
     boolean certified = access.security().enabled() && Certified.as(hello.caller().role(), channel);
@@ -55,15 +45,14 @@ final class AcceptedHandshake extends FramedHandler {
         access.judge(
             hello, offer == null ? null : offer.protocol(), certified, Sockets.remoteHost(channel));
     if (verdict instanceof AccessCheck.TurnedAway turnedAway) {
-      dismiss(turnedAway.why());
+      ending.dismiss(turnedAway.why());
     } else if (offer != null && verdict instanceof AccessCheck.Admitted admit) {
-      admitted = true;
       deadline.cancel(false);
       channel
           .eventLoop()
           .execute(() -> {
-            if (!ended()) {
-              offer.adopt(channel, admit, access);
+            if (!ending.ended()) {
+              offer.adopt(this, admit, access);
             }
           });
     }
@@ -78,7 +67,7 @@ final class AcceptedHandshake extends FramedHandler {
   private final class PreambleReader extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-      if (ended()) {
+      if (ending.ended()) {
         in.skipBytes(in.readableBytes());
         return;
       }
@@ -89,7 +78,7 @@ final class AcceptedHandshake extends FramedHandler {
       SslContext tls = Tls.of(access.security()).accepting(preamble.encryption());
       if ((preamble.encryption() == Preamble.Encryption.NONE) != (tls == null)) {
         String needs = tls == null ? " does not use TLS" : " requires TLS and credentials";
-        dismiss(Closure.rejected(access.node().name() + needs));
+        ending.dismiss(Closure.rejected(access.node().name() + needs));
       } else if (tls == null) {
         context.pipeline().remove(this);
       } else {

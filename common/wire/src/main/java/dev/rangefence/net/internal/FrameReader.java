@@ -128,6 +128,11 @@ final class FrameReader {
     return partial != null && isBelieved() ? missing(partial) : 0;
   }
 
+  /** How many more bytes the next frame is known to need. */
+  int missingBytes() {
+    return partial == null ? HEADER_BYTES : missing(partial);
+  }
+
   private boolean isBelieved() {
     return sink.budget().equals(FrameBudget.UNLIMITED);
   }

@@ -1,5 +1,7 @@
 package dev.rangefence.net.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -9,6 +11,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loops that outlive an {@link Error} in Netty's own code, such as a full heap, which would end
@@ -26,18 +29,67 @@ final class LastingLoops extends MultiThreadIoEventLoopGroup {
 
   @Override
   protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... unused) {
-    return new SingleThreadIoEventLoop(this, executor, io) {
-      @Override
-      protected void run() {
-        while (true) {
-          try {
-            super.run();
-            return;
-          } catch (OutOfMemoryError full) {
-            NettyLoop.report(full);
-          }
+    return new Lasting(this, executor, io);
+  }
+
+  /** A turn polls the sockets, reads them, runs the tasks and timers, and sends what they made. */
+  private static final class Lasting extends SingleThreadIoEventLoop implements Crew.Driver {
+    /** A long queue is worked off, with what it gives rise to, before more is read. */
+    private static final int GENERATIONS = 4;
+
+    private static final int TASKS_PER_FLUSH = 64;
+
+    private @Nullable Crew crew;
+
+    Lasting(LastingLoops group, Executor executor, IoHandlerFactory io) {
+      super(group, executor, io);
+    }
+
+    /** Before the thread starts. */
+    @Override
+    public void drive(Crew given) {
+      crew = given;
+    }
+
+    @Override
+    protected void run() {
+      while (true) {
+        try {
+          super.run();
+          return;
+        } catch (OutOfMemoryError full) {
+          NettyLoop.report(full);
         }
       }
-    };
+    }
+
+    @Override
+    protected boolean hasTasks() {
+      return super.hasTasks() || requireNonNull(crew).hasJobs();
+    }
+
+    /** Netty would run tasks for up to a second before it polls, as long as new ones come. */
+    @Override
+    protected boolean runAllTasks(long timeoutNanos) {
+      Crew hands = requireNonNull(crew);
+      hands.work();
+      boolean any = super.runAllTasks(0); // It queues the timers that are due, and runs a few.
+      int left = any ? GENERATIONS * pendingTasks() : 0;
+      for (; left > 0 && runOneTask(); left--) {
+        if (left % TASKS_PER_FLUSH == 0) {
+          hands.work();
+        }
+      }
+      hands.work();
+      return any;
+    }
+
+    private boolean runOneTask() {
+      Runnable task = pollTask();
+      if (task != null) {
+        safeExecute(task);
+      }
+      return task != null;
+    }
   }
 }

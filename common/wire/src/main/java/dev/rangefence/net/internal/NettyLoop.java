@@ -1,5 +1,6 @@
 package dev.rangefence.net.internal;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.rangefence.core.time.Clock;
@@ -9,10 +10,15 @@ import io.netty.channel.EventLoop;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** A Netty event loop as a {@link Loop}. Once it has shut down, it drops what it is given. */
+/**
+ * A Netty event loop and its {@link Crew} as a {@link Loop}. Once it has shut down, it drops what
+ * it is given.
+ */
 public final class NettyLoop implements Loop {
   private static final String HEAP = "heap space";
   private static final String COLLECTOR = "GC overhead";
@@ -21,10 +27,32 @@ public final class NettyLoop implements Loop {
   private static final long PAUSE_NANOS = 50_000_000;
 
   private final EventLoop eventLoop;
+  private final Crew crew;
+  private final HotBuffers buffers = new HotBuffers();
   private final RandomGenerator random = new SplittableRandom();
 
   public NettyLoop(EventLoop eventLoop) {
+    this(eventLoop, 0, Thread::new);
+  }
+
+  /** Only a loop with native sockets gets its spare threads. */
+  public NettyLoop(EventLoop eventLoop, int spares, ThreadFactory spareThreads) {
     this.eventLoop = eventLoop;
+    this.crew = new Crew(eventLoop, Sockets.isNative(eventLoop) ? spares : 0, spareThreads);
+  }
+
+  /** Ends the spare threads and frees the buffers, once Netty's thread has ended. */
+  public void release() {
+    crew.disband();
+    buffers.release();
+  }
+
+  Wire newWire(Wire.Owner owner) {
+    return new Wire(crew, buffers, owner);
+  }
+
+  Crew crew() {
+    return crew;
   }
 
   /** Returns Netty's own form of a real loop. */
@@ -44,12 +72,12 @@ public final class NettyLoop implements Loop {
 
   @Override
   public boolean inLoop() {
-    return eventLoop.inEventLoop();
+    return crew.isInside(Thread.currentThread());
   }
 
   @Override
   public boolean runsOn(Thread thread) {
-    return eventLoop.inEventLoop(thread);
+    return eventLoop.inEventLoop(thread) || crew.isInside(thread);
   }
 
   @Override
@@ -86,17 +114,42 @@ public final class NettyLoop implements Loop {
 
   private Timer setTimer(long delayNanos, Runnable task) {
     try {
-      Future<?> due = eventLoop.schedule(() -> runReporting(task), delayNanos, NANOSECONDS);
-      return () -> due.cancel(false);
+      Alarm alarm = new Alarm(task);
+      alarm.due = eventLoop.schedule(() -> runReporting(alarm), delayNanos, NANOSECONDS);
+      return alarm;
     } catch (RejectedExecutionException shutDown) {
       return Timer.NONE;
     }
   }
 
+  /** A spare thread may cancel a timer that Netty has begun, and that waits for the lock. */
+  private static final class Alarm implements Timer, Runnable {
+    private final Runnable task;
+    private @Nullable Future<?> due;
+    private boolean cancelled;
+
+    Alarm(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+      requireNonNull(due).cancel(false);
+    }
+  }
+
   /** Netty would only log a task's exception, and hide a timer's in a future that nobody reads. */
-  private static void runReporting(Runnable task) {
+  private void runReporting(Runnable task) {
     try {
-      task.run();
+      crew.runInside(task);
     } catch (Throwable thrown) {
       report(thrown);
     }
@@ -114,8 +167,12 @@ public final class NettyLoop implements Loop {
   }
 
   /** A lack of direct memory is planned for, and costs only a link. This can strike anywhere. */
-  static boolean isFullHeap(Throwable thrown) {
-    String message = thrown instanceof OutOfMemoryError ? thrown.getMessage() : null;
-    return message != null && (message.contains(HEAP) || message.contains(COLLECTOR));
+  static void reportIfFullHeap(@Nullable Throwable thrown) {
+    if (thrown instanceof OutOfMemoryError) {
+      String message = thrown.getMessage();
+      if (message != null && (message.contains(HEAP) || message.contains(COLLECTOR))) {
+        report(thrown);
+      }
+    }
   }
 }

@@ -27,7 +27,8 @@ final class Offer<M> {
   }
 
   /** Moves an admitted socket to its loop. The dialer is silent until it is welcomed from there. */
-  void adopt(Channel channel, AccessCheck.Admitted caller, AccessCheck access) {
+  void adopt(Handshake done, AccessCheck.Admitted caller, AccessCheck access) {
+    Channel channel = done.channel;
     Loop loop = loops.get(Math.floorMod(turn.getAndIncrement(), loops.size()));
     channel.config().setAutoRead(false);
     channel
@@ -35,19 +36,23 @@ final class Offer<M> {
         .addListener(left ->
             NettyLoop.unwrap(loop)
                 .register(channel)
-                .addListener(joined -> loop.execute(() -> open(channel, loop, caller, access))));
+                .addListener(joined -> loop.execute(() -> open(done, loop, caller, access))));
   }
 
-  private void open(Channel channel, Loop loop, AccessCheck.Admitted caller, AccessCheck access) {
-    if (!channel.isActive()) {
+  private void open(Handshake done, Loop loop, AccessCheck.Admitted caller, AccessCheck access) {
+    if (!done.channel.isActive()) {
       return;
     }
-    NettyLink<M> link = new NettyLink<>(channel, protocol, loop, access.affiliation(), true);
-    channel.pipeline().replace(AcceptedHandshake.class, "link", link);
-    FrameWriter.sendControl(channel, new Control.Welcome(access.node(), caller.cluster()));
-    link.chargeTo(caller.budget());
-    link.identify(caller.peer(), caller.cluster());
-    link.deliverTo(accept.apply(link));
-    link.announceOpen();
+    Backlog backlog = new Backlog(Backlog.OF_PROCESS);
+    SocketLink<M> link =
+        new SocketLink<>(done.channel, protocol, loop, access.affiliation(), backlog);
+    done.handOver(
+        link,
+        () -> {
+          link.chargeTo(caller.budget());
+          link.identify(caller.peer(), caller.cluster());
+          link.sendControl(new Control.Welcome(access.node(), caller.cluster()));
+          link.deliverTo(accept.apply(link));
+        });
   }
 }

@@ -3,11 +3,13 @@ package dev.rangefence.net.internal;
 import dev.rangefence.core.Address;
 import dev.rangefence.net.Loops;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -19,9 +21,11 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Buffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
@@ -30,6 +34,8 @@ public final class Sockets {
   static final int HIGH_WATER_BYTES = 2 << 20;
 
   private static final boolean EPOLL = Epoll.isAvailable();
+  private static final boolean NETTY_4_2 =
+      EventLoopGroup.class.getResource("IoEventLoop.class") != null;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
   private Sockets() {}
@@ -37,7 +43,7 @@ public final class Sockets {
   /** Netty 4.2 deprecates these groups, but frameworks that hold Netty at 4.1 have no others. */
   @SuppressWarnings("deprecation")
   public static EventLoopGroup newLoops(int count, ThreadFactory threads) {
-    if (EventLoopGroup.class.getResource("IoEventLoop.class") != null) {
+    if (NETTY_4_2) {
       return LastingLoops.of(count, threads, EPOLL);
     }
     // A conditional expression would name their common superclass, which 4.1 lacks.
@@ -45,6 +51,20 @@ public final class Sockets {
       return new EpollEventLoopGroup(count, threads);
     }
     return new NioEventLoopGroup(count, threads);
+  }
+
+  /** Whether links on this loop get a {@link NativeSocket}. */
+  static boolean isNative(EventLoop loop) {
+    return EPOLL && loop instanceof Crew.Driver;
+  }
+
+  /** Where a direct buffer's memory begins, until it next grows. Only where epoll is. */
+  static long address(ByteBuf buffer) {
+    if (buffer.hasMemoryAddress()) {
+      return buffer.memoryAddress();
+    }
+    ByteBuffer view = buffer.internalNioBuffer(0, buffer.capacity());
+    return Buffer.memoryAddress(view) + view.position();
   }
 
   /** The other end's IP address, for a log. It never looks a name up. */

@@ -2,12 +2,8 @@ package dev.rangefence.net.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.embedded.EmbeddedChannel;
+import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.link.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,59 +12,55 @@ import org.junit.jupiter.api.Test;
 class BacklogTest {
   private static final int MIB = 1 << 20;
 
+  private static final Codec<Integer> ZEROS =
+      Codec.of((bytes, out) -> out.writeZero(bytes), in -> 0);
+
   private Backlog.Pool pool = new Backlog.Pool(8 * MIB);
 
   /** A socket whose peer reads only when told to. */
-  private final class Peer extends EmbeddedChannel {
-    final Backlog backlog = new Backlog(pool);
-    private boolean reading;
+  private final class Peer {
+    final HeldLink<Integer> held = new HeldLink<>(ZEROS, new HeldSocket(), null, new Backlog(pool));
+    final Link<Integer> link = held.link;
 
-    Peer() {
-      freezeTime();
-      config().setWriteBufferWaterMark(new WriteBufferWaterMark(32 * MIB, 64 * MIB));
-      pipeline().addLast(backlog).addLast(new Deaf());
-    }
-
-    @Override
-    protected void doWrite(ChannelOutboundBuffer unsent) throws Exception {
-      if (reading) {
-        super.doWrite(unsent);
-      }
-    }
-
+    /** Sends a frame of this size. */
     Peer send(int bytes) {
-      writeAndFlush(Unpooled.wrappedBuffer(new byte[bytes]));
+      held.socket.roomBytes = 0;
+      link.send(bytes - FrameReader.HEADER_BYTES);
+      held.loop.runPendingTasks();
       return this;
     }
 
+    boolean isOpen() {
+      return held.channel.isOpen();
+    }
+
+    void read(long bytes) {
+      held.socket.roomBytes = bytes;
+      held.socket.listener.onWritable();
+      held.loop.runPendingTasks();
+    }
+
     void readAll() {
-      reading = true;
-      unsafe().flush();
-      runPendingTasks();
+      read(Long.MAX_VALUE);
     }
 
     void waitTenths(int tenths, long bytesReadEachTenth) {
       for (int i = 0; i < tenths && isOpen(); i++) {
-        unsafe().outboundBuffer().progress(bytesReadEachTenth);
-        advanceTimeBy(100, TimeUnit.MILLISECONDS);
-        runPendingTasks();
+        read(bytesReadEachTenth);
+        held.loop.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+        held.loop.runPendingTasks();
       }
     }
-  }
-
-  private static final class Deaf extends ChannelInboundHandlerAdapter {
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
   }
 
   @Test
   void largeRepliesAreRefusedFirstAndHaveRoomAgainOnceOthersHaveLeft() {
     Peer slow = new Peer().send(5 * MIB);
-    Backlog other = new Peer().backlog;
+    Link<Integer> other = new Peer().link;
 
     assertThat(other.hasRoomFor(3 * MIB)).isFalse();
     assertThat(other.hasRoomFor(2 * MIB)).isTrue();
-    assertThat(slow.backlog.hasRoomFor(2 * MIB)).as("for the one that holds most").isFalse();
+    assertThat(slow.link.hasRoomFor(2 * MIB)).as("for the one that holds most").isFalse();
 
     slow.readAll();
     assertThat(pool.heldBytes()).hasValue(0);
@@ -87,7 +79,7 @@ class BacklogTest {
 
     assertThat(stalled.isOpen()).isFalse();
     assertThat(slow.isOpen()).isTrue();
-    assertThat(pool.heldBytes().get()).isBetween(5L * MIB, 6L * MIB);
+    assertThat(pool.heldBytes()).hasValue(5L * MIB - 40 * 1000);
   }
 
   @Test
@@ -103,27 +95,27 @@ class BacklogTest {
   @Test
   void peersThatStallOneAfterAnotherKeepOthersOutForHalfASecondAtMost() {
     pool = new Backlog.Pool(512 * MIB);
-    byte[] largest = new byte[16 * MIB];
-    Backlog healthy = new Peer().backlog;
+    int largest = 16 * MIB;
+    Link<Integer> healthy = new Peer().link;
     List<Peer> stalled = new ArrayList<>();
 
     for (int wave = 0; wave < 20; wave++) {
-      assertThat(healthy.hasRoomFor(largest.length)).isTrue();
-      while (healthy.hasRoomFor(largest.length)) {
-        stalled.add(new Peer());
-        stalled.get(stalled.size() - 1).writeAndFlush(Unpooled.wrappedBuffer(largest));
+      assertThat(healthy.hasRoomFor(largest)).isTrue();
+      while (healthy.hasRoomFor(largest)) {
+        stalled.add(new Peer().send(largest));
       }
       stalled.forEach(peer -> peer.waitTenths(5, 0));
     }
+    stalled.forEach(peer -> peer.link.close());
   }
 
   @Test
   void pastTheLimitAPeerGetsOneReplyAtATimeAndFarPastItNone() {
     new Peer().send(8 * MIB);
     Peer behind = new Peer().send(Backlog.SMALL_BYTES);
-    assertThat(behind.isWritable()).isFalse();
+    assertThat(behind.link.writable()).isFalse();
     behind.readAll();
-    assertThat(behind.isWritable()).isTrue();
+    assertThat(behind.link.writable()).isTrue();
 
     assertThat(new Peer().send(9 * MIB).isOpen()).isFalse();
   }

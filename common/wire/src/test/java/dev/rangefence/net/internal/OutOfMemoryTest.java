@@ -4,25 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.codec.Codec;
-import dev.rangefence.core.link.Affiliation;
-import dev.rangefence.core.link.Closure;
-import dev.rangefence.core.link.Protocol;
-import dev.rangefence.core.link.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
-import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A link that has lost a message for want of memory ends, so that no later one follows the gap. */
 class OutOfMemoryTest {
+  private static final Codec<String> EMPTY = Codec.of((text, out) -> {}, in -> "");
   private static final Codec<String> UNAFFORDABLE =
       Codec.of(
           (text, out) -> {
@@ -30,53 +20,103 @@ class OutOfMemoryTest {
           },
           in -> "");
 
-  private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final NettyLink<String> link =
-      new NettyLink<>(
-          channel,
-          new Protocol<>(
-              "test", 1, UNAFFORDABLE, Set.of(Role.CLIENT), Set.of(), Protocol.Audience.ANYONE, 99),
-          new NettyLoop(channel.eventLoop()),
-          new Affiliation(),
-          false);
   private int writes;
+  private int failuresLeft;
+  private int ends;
 
   @Test
   void whileAMessageIsEncoded() {
-    channel.pipeline().addLast(link);
+    HeldLink<String> held = new HeldLink<>(UNAFFORDABLE, new HeldSocket(), null, null);
 
-    assertThatThrownBy(() -> link.send("a recall")).isInstanceOf(OutOfMemoryError.class);
-    assertThat(channel.isOpen()).isFalse();
+    assertThatThrownBy(() -> held.link.send("a recall")).isInstanceOf(OutOfMemoryError.class);
+
+    assertThat(held.channel.isOpen()).isFalse();
+  }
+
+  /** Not even a goodbye may follow, since the batch may have left in part. */
+  @Test
+  void whileABatchIsWritten() {
+    HeldLink<String> held = new HeldLink<>(EMPTY, new FailingWrites(), null, null);
+
+    held.link.send("a recall");
+    held.loop.runPendingTasks();
+    held.link.send("a later one");
+    held.loop.runPendingTasks();
+
+    assertThat(writes).isOne();
+    assertThat(held.closures).hasSize(1);
+    assertThat(held.channel.isOpen()).isFalse();
   }
 
   @Test
-  void whileABatchIsWrittenAndAgainForTheGoodbye() {
-    channel.pipeline().addLast(new FailingWrites(), link);
+  void whileTheGoodbyeIsWritten() {
+    HeldLink<String> held = new HeldLink<>(EMPTY, new FailingWrites(), null, null);
 
-    channel.writeAndFlush(Unpooled.EMPTY_BUFFER, channel.voidPromise());
-    assertThat(writes).isEqualTo(2);
-    assertThat(channel.isOpen()).isFalse();
+    held.receive(Unpooled.buffer().writeInt(-1).writeLong(1));
+
+    assertThat(writes).isOne();
+    assertThat(held.closures).hasSize(1);
+    assertThat(held.channel.isOpen()).isFalse();
   }
 
   @Test
-  void whileAFrameIsHandledAndAgainAtEachStepOfEndingTheLink() {
+  void whileAFrameIsHandledAndAgainWhileThatIsDescribed() {
+    HeldLink<String> held =
+        new HeldLink<>(EMPTY, new FailingWrites(), null, null) {
+          @Override
+          public void onMessage(long call, String message) {
+            if (call == 2) {
+              throw indescribable();
+            }
+            super.onMessage(call, message);
+          }
+        };
+
+    held.receive(frames(1, 2, 3));
+    for (int later = 4; later < 9; later++) {
+      held.receive(frames(later));
+    }
+
+    assertThat(held.calls).containsExactly(1L);
+    assertThat(held.closures).hasSize(1);
+    assertThat(held.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void atEachStepOfEndingTheLink() {
     for (int failures = 0; failures < 4; failures++) {
-      Starved handler = new Starved(new EmbeddedChannel(), failures);
-      EmbeddedChannel starved = (EmbeddedChannel) handler.channel;
-      starved.pipeline().addLast(new FailingWrites(), handler);
+      failuresLeft = failures;
+      ends = 0;
+      EmbeddedChannel channel = new EmbeddedChannel();
+      Ending ending = new Ending(channel, goodbye -> {}, why -> endIfAffordable());
 
-      handler.channelRead(starved.pipeline().lastContext(), frames(1, 2, 3));
-      for (int later = 4; later < 9; later++) {
-        handler.channelRead(starved.pipeline().lastContext(), frames(later));
+      for (int use = 0; use < 6; use++) {
+        ending.fail(indescribable());
+        assertThat(ending.ended()).isTrue();
+        assertThat(channel.isOpen()).isFalse();
       }
 
-      assertThat(handler.delivered).containsExactly(1L);
-      assertThat(handler.ends).isOne();
-      assertThat(starved.isOpen()).isFalse();
+      assertThat(ends).isOne();
     }
   }
 
-  private static ByteBuf frames(long... calls) {
+  private void endIfAffordable() {
+    if (failuresLeft-- > 0) {
+      throw new OutOfMemoryError("planted");
+    }
+    ends++;
+  }
+
+  private static RuntimeException indescribable() {
+    return new DecoderException() {
+      @Override
+      public synchronized Throwable getCause() {
+        throw new OutOfMemoryError("planted");
+      }
+    };
+  }
+
+  static ByteBuf frames(long... calls) {
     ByteBuf frames = Unpooled.buffer();
     for (long call : calls) {
       frames.writeInt(0).writeLong(call);
@@ -84,49 +124,10 @@ class OutOfMemoryTest {
     return frames;
   }
 
-  /** Has no memory for the second frame, for describing that failure, or for its first endings. */
-  private static final class Starved extends FramedHandler {
-    final List<Long> delivered = new ArrayList<>();
-    int ends;
-    private int failures;
-
-    Starved(EmbeddedChannel channel, int failures) {
-      super(channel);
-      this.failures = failures;
-    }
-
+  private final class FailingWrites extends HeldSocket {
     @Override
-    public int maxFrameBytes() {
-      return 0;
-    }
-
-    @Override
-    public void onFrame(long call, ByteBuf body) {
-      if (call == 2) {
-        throw new DecoderException() {
-          @Override
-          public synchronized Throwable getCause() {
-            throw new OutOfMemoryError("planted");
-          }
-        };
-      }
-      delivered.add(call);
-    }
-
-    @Override
-    void onEnd(Closure why) {
-      if (failures-- > 0) {
-        throw new OutOfMemoryError("planted");
-      }
-      ends++;
-    }
-  }
-
-  private final class FailingWrites extends ChannelOutboundHandlerAdapter {
-    @Override
-    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    public void write(ByteBuf from) {
       writes++;
-      ReferenceCountUtil.release(message);
       throw new OutOfMemoryError("direct memory");
     }
   }

@@ -1,14 +1,14 @@
 package dev.rangefence.net.internal;
 
-import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.core.time.Timer;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Security;
 import io.netty.handler.ssl.SslContext;
@@ -24,40 +24,53 @@ import org.jspecify.annotations.Nullable;
  * The dialing end's handshake: connect, preamble, TLS, hello, welcome. The hello may hold a secret,
  * so it waits until the server has shown a certificate for a role that serves the protocol.
  */
-public final class DialedLink<M> extends NettyLink<M> {
+public final class DialedHandshake<M> extends Handshake {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Protocol<M> protocol;
   private final Security security;
   private final AtomicReference<Identity> identity;
   private final Affiliation affiliation;
+  private final SocketLink<M> link;
   private @Nullable ClusterId claimed;
-  private @Nullable Timer deadline;
 
-  public DialedLink(
+  public DialedHandshake(
       Protocol<M> protocol,
       Loop loop,
       Security security,
       AtomicReference<Identity> identity,
       Affiliation affiliation) {
-    super(Sockets.newChannel(), protocol, loop, affiliation, false);
+    super(Sockets.newChannel());
+    this.link = new SocketLink<>(channel, protocol, loop, affiliation, null);
     this.affiliation = affiliation;
     this.protocol = protocol;
     this.security = security;
     this.identity = identity;
   }
 
-  public void dial(CompletableFuture<InetSocketAddress> target) {
-    deadline = loop().schedule(HANDSHAKE_TIMEOUT, () -> end(Closure.lost("no handshake in time")));
+  /** Inside the link's loop. */
+  public Link<M> dial(CompletableFuture<InetSocketAddress> target, Receiver<M> receiver) {
+    link.deliverTo(receiver);
+    link.endUnlessOpenIn(HANDSHAKE_TIMEOUT);
     channel.pipeline().addLast(this);
-    NettyLoop.unwrap(loop()).register(channel);
-    target.thenAcceptAsync(this::connect, loop());
+    NettyLoop.unwrap(link.loop()).register(channel);
+    target.thenAcceptAsync(this::connect, link.loop());
+    return link;
+  }
+
+  private void end(Closure why) {
+    ending.end(why);
+  }
+
+  @Override
+  void onEnd(Closure why) {
+    link.loop().run(() -> link.end(why));
   }
 
   private void connect(InetSocketAddress target) {
     if (target.isUnresolved()) {
       end(Closure.lost("unknown host"));
-    } else if (!ended()) {
+    } else if (!ending.ended()) {
       channel
           .connect(target)
           .addListener(connected -> {
@@ -105,8 +118,7 @@ public final class DialedLink<M> extends NettyLink<M> {
 
   private void sendHello() {
     claimed = affiliation.id();
-    FrameWriter.sendControl(
-        channel,
+    send(
         new Control.Hello(
             identity.get(),
             claimed,
@@ -118,11 +130,16 @@ public final class DialedLink<M> extends NettyLink<M> {
 
   @Override
   void onControl(Control message) {
-    if (deadline == null || !(message instanceof Control.Welcome welcome)) {
-      throw new MalformedException("a handshake out of turn");
+    if (message instanceof Control.Goodbye goodbye) {
+      end(goodbye.why());
+    } else if (message instanceof Control.Welcome welcome) {
+      onWelcome(welcome);
+    } else {
+      throw outOfTurn();
     }
-    deadline.cancel();
-    deadline = null;
+  }
+
+  private void onWelcome(Control.Welcome welcome) {
     Identity node = welcome.node();
     if (security.enabled() && !Certified.as(node.role(), channel)) {
       end(Closure.rejected(node.name() + " has no certificate for role " + node.role().label()));
@@ -145,8 +162,8 @@ public final class DialedLink<M> extends NettyLink<M> {
       end(mismatch);
       return;
     }
-    identify(server, affiliation.idOfLink(claimed, server));
-    announceOpen();
+    ClusterId cluster = affiliation.idOfLink(claimed, server);
+    handOver(link, () -> link.identify(server, cluster));
   }
 
   private Closure wrongRole(String found) {

@@ -1,0 +1,112 @@
+package dev.rangefence.net.internal;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads of one loop. Netty's thread polls the sockets and runs the tasks and timers. Reading
+ * and writing are {@link Jobs}, which it shares with its {@link Spares} once they queue.
+ *
+ * <p>With spares, the loop is a lock. Protocol code runs under it, one task or one read at a time.
+ * System calls and the cipher run outside it. With no spares, the one thread needs no lock.
+ */
+final class Crew {
+  /** An event loop that calls {@link #work} in each turn, and does not sleep while jobs wait. */
+  interface Driver {
+    void drive(Crew crew);
+  }
+
+  /** The lock is held for a few microseconds, and a thread that sleeps for it loses about 50. */
+  private static final int SPINS = 2000;
+
+  private final EventExecutor thread;
+  private final Jobs jobs = new Jobs();
+  private final @Nullable Spares spares;
+  private final Object lock = new Object();
+  private final Runnable work = this::workAsTask;
+  private final boolean driven;
+  private boolean workQueued;
+  private volatile @Nullable Thread holder;
+
+  Crew(EventExecutor thread, int spareCount, ThreadFactory spareThreads) {
+    this.thread = thread;
+    this.spares = spareCount == 0 ? null : new Spares(jobs, spareCount, spareThreads);
+    this.driven = thread instanceof Driver;
+    if (thread instanceof Driver driver) {
+      driver.drive(this);
+    }
+  }
+
+  boolean hasSpares() {
+    return spares != null;
+  }
+
+  /** Whether {@code some} may touch the loop's state now. */
+  boolean isInside(Thread some) {
+    return spares == null ? thread.inEventLoop(some) : some.equals(holder);
+  }
+
+  /** Runs protocol code. Only the crew's own threads may call this. */
+  void runInside(Runnable task) {
+    if (spares == null || isInside(Thread.currentThread())) {
+      task.run();
+      return;
+    }
+    for (int spins = 0; spins < SPINS && holder != null; spins++) {
+      Thread.onSpinWait();
+    }
+    synchronized (lock) {
+      holder = Thread.currentThread();
+      try {
+        task.run();
+      } finally {
+        holder = null;
+      }
+    }
+  }
+
+  /** Only the crew's own threads may call this. Each looks for jobs before it sleeps. */
+  void add(Jobs.Job job) {
+    jobs.add(job);
+    if (!driven) {
+      queueWork();
+    }
+  }
+
+  boolean hasJobs() {
+    return jobs.waiting() > 0;
+  }
+
+  /** For Netty's thread, which takes only its share, since it alone finds the next jobs. */
+  void work() {
+    int waiting = jobs.waiting();
+    int hands = 1 + (spares == null || waiting == 0 ? 0 : spares.wakeFor(waiting));
+    int left = (waiting + hands - 1) / hands;
+    while (left > 0 && jobs.runOne()) {
+      left--;
+    }
+  }
+
+  private void queueWork() {
+    if (!workQueued && !thread.isShutdown()) {
+      thread.execute(work);
+      workQueued = true;
+    }
+  }
+
+  private void workAsTask() {
+    workQueued = false;
+    work();
+    if (hasJobs()) {
+      queueWork();
+    }
+  }
+
+  /** Once Netty's thread has ended. */
+  void disband() {
+    if (spares != null) {
+      spares.stop();
+    }
+  }
+}

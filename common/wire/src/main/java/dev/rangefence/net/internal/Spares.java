@@ -1,0 +1,79 @@
+package dev.rangefence.net.internal;
+
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Threads that sleep unless a loop's jobs queue, and so cost nothing while it keeps up. Each is
+ * started when it is first needed. No job depends on them: the loop's own thread takes what is
+ * left.
+ */
+final class Spares {
+  /** Waking a thread costs as much as three jobs. See journal/a-thin-transport.md. */
+  private static final int JOBS_FOR_EACH = 6;
+
+  private final Jobs jobs;
+  private final ThreadFactory threads;
+  private final List<Spare> all;
+  private volatile boolean stopped;
+
+  Spares(Jobs jobs, int count, ThreadFactory threads) {
+    this.jobs = jobs;
+    this.threads = threads;
+    this.all = Stream.generate(Spare::new).limit(count).toList();
+  }
+
+  /** Wakes as many as so many jobs are worth, and returns how many are awake. For one thread. */
+  int wakeFor(int waiting) {
+    int awake = 0;
+    for (int i = 0; i < all.size(); i++) {
+      Spare spare = all.get(i);
+      if (!spare.awake && waiting >= (i + 1) * JOBS_FOR_EACH && !stopped) {
+        spare.wake();
+      }
+      awake += spare.awake ? 1 : 0;
+    }
+    return awake;
+  }
+
+  void stop() {
+    stopped = true;
+    all.forEach(spare -> LockSupport.unpark(spare.thread));
+  }
+
+  private final class Spare implements Runnable {
+    private volatile @Nullable Thread thread;
+    private volatile boolean awake;
+    private boolean refused;
+
+    void wake() {
+      awake = !refused;
+      if (thread != null || refused) {
+        LockSupport.unpark(thread);
+        return;
+      }
+      try {
+        Thread made = threads.newThread(this);
+        thread = made;
+        made.start();
+      } catch (OutOfMemoryError noThread) {
+        awake = false;
+        refused = thread != null; // A full heap passes, and a limit on threads does not.
+      }
+    }
+
+    @Override
+    public void run() {
+      while (!stopped) {
+        if (!jobs.runOne()) {
+          awake = false;
+          Thread.interrupted(); // A callback may have set the flag, which would end every sleep.
+          LockSupport.park(this);
+        }
+      }
+    }
+  }
+}
