@@ -8,6 +8,8 @@
  * and slow links. The connection keeps order, and loses what is in it when it breaks. A client that
  * runs out of memory can lose a recall and keep the connection.
  *
+ * With FOLLOWERS a read may wait for a request that has already left (R8).
+ *
  * With PAGES the copy is a page of a listing (R7). Writes of two keys under its prefix can overlap.
  * The page is read on one loop and granted on another, and anything can happen in between.
  *
@@ -56,6 +58,8 @@ byte leaseLeft;
 bool asking;
 byte askedAgo;
 bool gap;                     /* it has handled fewer recalls than the next reply will count */
+bool following;               /* R8: a read has begun since the request left, and waits for its answer */
+byte atLeast;                 /* the last write committed when it began */
 
 active proctype Time() {
 end:
@@ -209,6 +213,19 @@ inline extend(term) {
   askedAgo = 0
 }
 
+#ifdef BUG_FOLLOWER_TAKES_ANY_GRANT
+#define servesFollower leased
+#else
+#define servesFollower (leased && leaseLeft > 0)                  /* R8 */
+#endif
+
+/* Unless it is served, the follower asks as any other read does. */
+inline releaseFollower() {
+  assert(!following || !servesFollower || copy >= atLeast);
+  following = false;
+  atLeast = 0
+}
+
 inline reconnect() {
   do
   :: nempty(toOwner) -> toOwner ? _, _
@@ -237,9 +254,13 @@ end:
   :: d_step { leased && leaseLeft > 0 -> assert(copy == stored) } /* promise 2 */
   :: d_step { !asking && nfull(toOwner) -> toOwner ! Read, 0; asking = true }
   :: d_step { !asking && nfull(toOwner) -> toOwner ! Keepalive, 0; asking = true }
+#ifdef FOLLOWERS
+  :: d_step { asking && !following -> following = true; atLeast = stored }
+#endif
   :: d_step { toClient ? [Grant, _, _] && inOrder -> toClient ? _, copy, term;
-       extend(term); leased = true; term = 0 }
-  :: d_step { toClient ? [Plain, _, _] && inOrder -> toClient ? _, _, term; extend(term); term = 0 }
+       extend(term); leased = true; releaseFollower(); term = 0 }
+  :: d_step { toClient ? [Plain, _, _] && inOrder -> toClient ? _, _, term;
+       extend(term); releaseFollower(); term = 0 }
   :: d_step { toClient ? [Recall, _, _] -> toClient ? _, _, _; gap = true }
   :: d_step { toClient ? [Recall, _, _] && inOrder && nfull(toOwner) -> toClient ? _, n, _;
        leased = false;

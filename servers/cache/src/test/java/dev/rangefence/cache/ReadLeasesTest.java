@@ -2,9 +2,9 @@ package dev.rangefence.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.core.Interval;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.leases.ReadLeases;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Peer;

@@ -163,6 +163,16 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withAMoveThatTakesItsLeasesForItsNeighboursAClientReadsAStaleCopy() {
+    assertCaught("HISTORY", new Mutant("cache.leases.ReadLeases", "mayLieIn", Mutant::returnFalse));
+  }
+
+  @Test
+  void withAnAnswerGivenToReadsThatBeganAfterItsRequestLeftOneIsStale() {
+    assertCaught("HISTORY", new Mutant("client.reads.Reads$Want", "follows", Mutant::returnFalse));
+  }
+
+  @Test
   void withNoRecallAtATenuresEndTheNextLeaseProlongsAStaleCopy() {
     assertCaught(
         "ONE_INSTANT", new Mutant("cache.leases.ReadLeases", "tenureEnded", CodeBuilder::return_));

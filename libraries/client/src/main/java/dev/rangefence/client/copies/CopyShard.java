@@ -162,7 +162,10 @@ public final class CopyShard {
     return false;
   }
 
-  /** Takes the lease off every copy with this hash, and returns how many had one. The next version is expected to get no more reads than this one, so a lease that did not pay is not taken again. */
+  /**
+   * Takes the lease off every copy with this hash, and returns how many had one. The next version
+   * is expected to get no more reads than this one, so a lease that did not pay is not taken again.
+   */
   int endLeases(int hash) {
     int ended = 0;
     for (int slot = slots.seek(hash, slots.home(hash));

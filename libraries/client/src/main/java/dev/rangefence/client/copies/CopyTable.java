@@ -177,6 +177,10 @@ public final class CopyTable {
     return recalled;
   }
 
+  public boolean keepsCopies() {
+    return keepsCopies;
+  }
+
   public boolean takesLeases() {
     return leases && keepsCopies;
   }

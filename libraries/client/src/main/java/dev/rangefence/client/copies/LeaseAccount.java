@@ -19,6 +19,7 @@ public final class LeaseAccount {
   private static final int MESSAGE = 16;
 
   private static final int LIMIT = 64 * MESSAGE;
+
   /** So pings use up at most half of the messages that leases save. */
   private static final int QUERIES_PER_PING = 2;
 

@@ -152,12 +152,13 @@ public final class KeysCall extends Call {
     int place = toConfirm == 0 ? copies.find(key) : CopySlots.NONE;
     boolean offers = copies.toRevalidate(key, place, connection.number(), copy);
     Payload held = offers ? copy.offer() : null;
-    if (!backup && toConfirm == 0) {
+    if (!backup && toConfirm == 0 && copies.keepsCopies()) {
       scratch.fetches.asked(key.hashCode(), seat, wants.size());
     }
     // In this order, a failed allocation cannot leave the two lists out of step.
     Want want =
-        new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, false, null);
+        new Want(
+            query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, false, null);
     wants.ensureCapacity(wants.size() + 1);
     asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
     wants.add(want);
@@ -167,8 +168,8 @@ public final class KeysCall extends Call {
   }
 
   /**
-   * Whether the key is at {@code index}, and any answer yields its value. The
-   * longer requests wait, the more they share, so a hot key costs less as the load rises.
+   * Whether the key is at {@code index}, and any answer yields its value. The longer requests wait,
+   * the more they share, so a hot key costs less as the load rises.
    */
   private boolean mayShare(int index, Key key) {
     return !backup

@@ -62,7 +62,8 @@ public final class Reads {
     }
 
     Want sharedWith(Query<?> other, int itsSlot, int itsRefusals, boolean late) {
-      return new Want(other, itsSlot, other.round(), itsRefusals, held, keyHash, copied, late, this);
+      return new Want(
+          other, itsSlot, other.round(), itsRefusals, held, keyHash, copied, late, this);
     }
   }
 

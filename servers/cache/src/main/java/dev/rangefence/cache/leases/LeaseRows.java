@@ -1,9 +1,9 @@
 package dev.rangefence.cache.leases;
 
-import java.util.function.ObjLongConsumer;
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The read leases of one slice. Each method is one atomic step.

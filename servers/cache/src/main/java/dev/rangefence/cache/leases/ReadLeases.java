@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * either refused, or seen by the write, or made from that write's result. A release meets grants in
  * the same way, through the tenure's phase. A holder stays listed until its recall has completed.
  *
- * <p>A key is known here only by its <em>id</em>: the upper half of its position above its hash. Keys that share one are
- * blocked and recalled together, which is never wrong.
+ * <p>A key is known here only by its <em>id</em>: the upper half of its position above its hash.
+ * Keys that share one are blocked and recalled together, which is never wrong.
  */
 public final class ReadLeases {
   /** A row in tables that are about 40% full, and a place in its holder's queue. */
@@ -76,7 +76,8 @@ public final class ReadLeases {
   }
 
   /**
-   * Recalls every lease whose id may be of a key in {@code interval}, where grants must already have stopped (L6).
+   * Recalls every lease whose id may be of a key in {@code interval}, where grants must already
+   * have stopped (L6).
    */
   public CompletableFuture<Void> recall(Interval interval) {
     Map<ReadLeaseHolder, LongQueue> idsByHolder = new LinkedHashMap<>();

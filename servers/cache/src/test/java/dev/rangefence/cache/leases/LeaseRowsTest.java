@@ -2,8 +2,6 @@ package dev.rangefence.cache.leases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.testkit.Races;
@@ -13,6 +11,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class LeaseRowsTest {
   private static final long HELD = 0;
