@@ -275,6 +275,25 @@ final class ReadLeasesTest extends Story {
     assertThat(holder.recalls).hasSize(1);
   }
 
+  @Test
+  void aSoughtKeyThatIsBeingRewrittenIsNotLeasedUnaskedUntilAVersionLasts() {
+    RawClient crowd = clientOf(a);
+    crowd.takesLeases = true;
+    committed(client.put("k", "v"));
+    world.runFor(Duration.ofMillis(200));
+    seek(crowd, "k");
+    committed(client.put("k", "w"));
+    seek(crowd, "k");
+
+    world.runFor(Duration.ofMillis(200));
+    seek(crowd, "k");
+    assertThat(isLeasedUnasked(crowd, "k")).isFalse();
+
+    world.runFor(Duration.ofMillis(400));
+    seek(crowd, "k");
+    assertThat(isLeasedUnasked(crowd, "k")).isTrue();
+  }
+
   private void seek(RawClient crowd, String key) {
     Stream.generate(() -> crowd.get(key)).limit(100).toList().forEach(this::await);
   }

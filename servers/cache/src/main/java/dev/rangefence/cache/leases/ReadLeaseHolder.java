@@ -48,9 +48,6 @@ public final class ReadLeaseHolder {
 
   private static final int MAX_WITHHELD = 64;
 
-  /** A lease on a key that keeps changing would only be recalled. */
-  private static final long SETTLED_NANOS = Duration.ofMillis(100).toNanos();
-
   /** Bounds one task's work when many leases end at once. */
   private static final int MAX_TRIM = 1024;
 
@@ -97,7 +94,7 @@ public final class ReadLeaseHolder {
 
   /** Counts a read that asks for no lease, and says whether it should get one even so (R5). */
   public boolean isOffered(int hash, long ageNanos, long nowNanos) {
-    return table.sought().count(hash, nowNanos) && ageNanos >= SETTLED_NANOS;
+    return table.sought().count(hash, nowNanos) && table.sought().hasSettled(hash, ageNanos);
   }
 
   /**

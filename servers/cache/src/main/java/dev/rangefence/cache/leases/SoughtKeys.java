@@ -18,7 +18,28 @@ final class SoughtKeys {
   private static final int MAX_COUNT = (1 << COUNT_BITS) - 1;
   private static final int ENOUGH = 24;
 
+  /** A lease on a key that keeps changing would only be recalled. */
+  private static final long SETTLED_NANOS = 100_000_000;
+
+  /** After a version that lasted less than this, the next must last so long to count as settled. */
+  private static final long LASTING_NANOS = 500_000_000;
+
   private final long[] slots = new long[SLOTS];
+
+  // Of each slot's sought key: the age at its latest read, and whether it is being rewritten.
+  private final long[] lastAgesNanos = new long[SLOTS];
+  private final boolean[] rewritten = new boolean[SLOTS];
+
+  /** Takes the age of a sought key's answer, and says whether a lease is likely to pay. */
+  boolean hasSettled(int hash, long ageNanos) {
+    int at = hash & (SLOTS - 1);
+    // Threads differ a little in their ages of one version.
+    if (ageNanos < lastAgesNanos[at] / 2) {
+      rewritten[at] = lastAgesNanos[at] < LASTING_NANOS;
+    }
+    lastAgesNanos[at] = ageNanos;
+    return ageNanos >= (rewritten[at] ? LASTING_NANOS : SETTLED_NANOS);
+  }
 
   /** Counts a read, and says whether its key is sought. */
   boolean count(int hash, long nowNanos) {
