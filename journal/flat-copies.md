@@ -1,5 +1,7 @@
 # Flat copies, and what a blocked thread costs
 
+Larger values have since [moved into slabs](room-for-copies.md#what-ships).
+
 ## The problem
 
 On `permissions` our p99 was 10 ms where Valkey's was 1.2, and [no rule explained](a-flat-read-path.md) why our client cost half as much again as the prototype's.

@@ -1,6 +1,6 @@
 # One fetch for a crowd
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+[The last section](#what-ships) describes what ships. The others describe the tree of 03daedd8, which was never released.
 
 Evidence: `CrowdsTest` and `FanOutTest`, and a prototype on 600 client processes.
 
@@ -68,3 +68,27 @@ A copy's reads per version were a moving mean, so a quiet key that began to be r
 
 `backupAt` scored every server for each key, on the client's loop, just while an owner was out. Three servers are enough to answer for any owner: a slice's best, its second, and its best in another zone.
 They are found once for each of the 1,024 slices and each set of servers.
+
+## What ships
+
+A follower is one more entry among the sharers of a key, with a mark, so refusals, lost links and hedges treat it as they treat any read (R8). It differs from the design above in three ways:
+
+- No read ever takes the answer to a request that has left. A follower uses a leased copy, as any read may, or asks again. Its second request leaves after it began, and a read follows only one that left before, so it cannot starve.
+- Followers hold no value. They count as reads of the key, which gets it a copy. A client with no copies follows nothing.
+- The request in flight is found through 4 KiB of guesses by hash, and not a map, since every key that travels pays for that.
+
+A read follows a whole fetch, a request for a lease, the revalidation of 64 KiB or more, or a request that has had no reply for 5 ms. It does not follow other revalidations: in a spell of writes, that would double the wait for a marked key to save little.
+Values that are so large that they wait for a turn on the link are still asked for by each read.
+
+In `Fleet`, with 300 clients and an owner of 8,800 messages a second, three seeds each:
+
+| Query p99, ms | Before | Followers | And the owner holds reads until the write ends |
+|---|---|---|---|
+| All turn to one key, 7,200 reads a second | 32; 31; 43 | 18; 12; 20 | |
+| 14,400, and it is written once a second from the start | 340; 298; 370 | 203; 204; 214 | 203; 199; 211 |
+| The same, written from 2 s later | 331; 319; 322 | 205; 216; 224 | 137; 146; 150 |
+| 3,600, and it is written 20 times a second | 381; 365; 381 | 378; 386; 392 | |
+
+**The aim of 100 ms for the second row is missed,** and its test is still expected to fail. A write costs each client a recall, an acknowledgement, a read and an answer. That is 1,200 messages, or 136 ms of this owner's time,
+and no client can read between its recall and its answer. Holding reads comes near that floor. We left it out, since it makes readers wait for a paused holder and still misses the aim.
+Only fewer messages would do: an acknowledgement that also asks for the next version would leave about 70 ms, by arithmetic. It changes the protocol, and was not built.

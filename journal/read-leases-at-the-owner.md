@@ -54,7 +54,7 @@ about 8,000 each.
 
 Keeping the key's bytes in a flat arena would have left the protocol alone. But the server needs a key only to name it in a recall, and ending
 too many leases is never wrong. So a recall names the key's 32-bit hash, and a lease is a word and a reference in its slice's table. A move recalls
-whole slices for the same reason.
+whole slices for the same reason ([no longer](leases-that-save-messages.md#what-ships)).
 
 ## A lease that ended too soon
 

@@ -49,7 +49,7 @@ so 1.2 times is out of the prototype's reach even without snapshots. S4 alone th
 | Change | Why | Flooded, per core |
 |---|---|---|
 | `LeaseAccount`: no lease on trust while recalls cost more than local reads save | A new copy got a lease, and then a recall, for three local reads that saved no message | +5%, and +2% in another run |
-| `SpareArrays`: a new version takes the array of an old one | Each version outlived a young collection, so G1 stopped the clients for 45 ms every 2 s at 12,000/s. Now it is 28 ms every 5 s at 36,000/s | See below |
+| `SpareArrays` ([replaced since](room-for-copies.md#what-ships)): a new version takes the array of an old one | Each version outlived a young collection, so G1 stopped the clients for 45 ms every 2 s at 12,000/s. Now it is 28 ms every 5 s at 36,000/s | See below |
 | A key with a copy is asked for once in a request | Longer queues then make a hot key cheaper, not dearer | See below |
 | Those three, and [the leaders' lease](a-lease-for-storage-leaders.md) | Taking out the second or the third alone cost 14%, which is more than all four gain, so that is noise | +9% |
 | A further round waits for the end of the loop's turn, and shares a message with new queries | It had one of its own | +4% |

@@ -1,6 +1,6 @@
 # Room for copies that grows, in slabs
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+[The last section](#what-ships) describes what ships. The others describe the tree of 03daedd8, which was never released.
 
 Evidence: one run of each design under each collector, seeded tests, and replays.
 
@@ -78,3 +78,55 @@ Doubling the half-life gained nothing.
 
 `tables` misses because we lease at four reads for each write, and the ideal at one. Leasing at two brought it to 1.14. We left that, since the replay flatters it: a table's keys share a tag and so a message,
 and the replay charges nothing for the wait that a recall adds to a write.
+
+## What ships
+
+The two tiers above left the first 64 MiB as arrays. That does nothing for [many light clients](many-light-clients.md), whose rooms are smaller than that, and it needed a rule for moving copies between tiers.
+So all values of over 1 KiB now lie in slabs, and `SpareArrays` is gone.
+
+| Decision | Why | Not built |
+|---|---|---|
+| One set of slabs for the process | 80 clients of 5 MB each cannot each fill arrays that are large enough for G1 to leave alone | Slabs for each table |
+| A slab is one region of G1, 1 to 32 MiB | It is cleared on the loop, so no other thread and no "not yet" is needed | 16 MiB, made aside |
+| A value is a chain of runs, next fit, with a sixteenth kept free | By arithmetic a value then has under eight runs, whatever its size. It needs no object, and wastes 64 bytes | Blocks of 1 KiB, which end up scattered and are too coarse for values of 1 to 2 KiB |
+| One weak reference for all that readers have copied out | A hot key is copied once for each collection, and nothing survives it. We had rejected a weak reference for each value, and missed this | Copying on every hit |
+| A request that offers a version pins nothing | If the copy has left by the reply, the key is asked for again. That is rare, and a failed allocation can leak nothing | Counting offers |
+| The slabs are softly reachable | A default must not make a program run out of memory that did not before | |
+
+### The collector
+
+`bench flash` and `crowd` with `--rate 4000 --burst --duration 30s --seed 1`, each on 16 cores of a quiet 32-core machine, f7df50ab and the slabs in turns. The first run before had a busy host.
+
+| | Before | Slabs |
+|---|---|---|
+| `flash`: MiB that survive a young collection, median | 57; 67; 64 | 33; 31; 34 |
+| Its pauses over four processes and 27 s, ms | 1,664; 622; 1,176 | 648; 647; 431 |
+| Their CPU time, s | 0.93; 0.76; 0.94 | 0.68; 0.53; 0.49 |
+| Query p99, ms | 397; 379; 561 | 346; 578; 245 |
+| Client CPU, µs a query | 800; 403; 705 | 511; 554; 503 |
+| `crowd`: most MiB that survived | 70; 40; 67 | 11; 12; 21 |
+| Query p99, ms | 2.8; 2.3; 2.5 | 2.2; 2.6; 2.5 |
+| Client CPU, µs a query | 217; 175; 188 | 189; 198; 205 |
+
+The collector has less to do, and the p99 did not move. What still survives is probably what 80 clients allocate when they start: such a run ends before its fifteenth collection, and a client with no copies pauses for 6 to 28 ms too.
+
+Flooded, `catalog` with 50,000 objects cost the client 44, 57 and 43 µs a query before, and 48, 47 and 54 with slabs, on a busy machine. The unchanged servers varied in step (45, 63, 46; 51, 50, 55), so we saw no cost of copying out.
+
+### Sharing the heap
+
+We first let each client claim five times what all had left unclaimed, as a switch shares its buffer, since that needs no count of clients. With 50 clients that took turns it never settled: their rooms ran from 0 to 10 MB in a wave.
+Now a client with less than an equal part may overdraw the budget by a fifth, and those with more return that.
+
+In a JVM of 4 GiB, the application then took 3.5 GB within half a minute. It needed one full collection, and the room went from 248 MiB back to 59.
+
+### When to grow
+
+We replayed 33,000 reads a second of 300 million keys through the table, with values of 20 KB on average, no writes and a heap of 4 GiB. A fixed 64 MiB left 4.63 of a query's 8 keys to travel, and 89 KB.
+
+| Earlier reads that a key needs, beyond those to get in | Zipf 0.99: keys that travel after 1, 5, 15 and 30 minutes | MiB after 5 and 30 | MiB if no key recurs |
+|---|---|---|---|
+| 1 | 3.99; 3.62; 3.51; 3.50 | 1,002; 985 | 985 |
+| 1.5 | 4.45; 3.99; 3.58; 3.51 | 385; 1,001 | 64 |
+| **2** | 4.49; 4.07; 3.69; 3.52 | 298; 1,002 | 63 |
+
+The sketch's noise is about one read, so the first row takes a gigabyte for nothing. We kept a margin from that edge. The full gain, 24% of keys and bytes, so takes about twenty minutes.
