@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class SharderTest extends Story {
   @Test
-  void aHotKeyGetsARangeOfItsOwnWhichIsMergedAwayOnceItCools() {
+  void aHotKeyGetsARangeOfItsOwnWhichIsMergedAwayLongAfterItCools() {
     RandomGenerator random = cluster.world.random();
     offer(40, () -> random.nextInt(10) < 3 ? POSITION : random.nextLong());
 
@@ -24,6 +24,10 @@ class SharderTest extends Story {
     assertThat(cluster.status().hotKeys().getFirst().position()).isEqualTo(POSITION);
     assertEvenLoad();
 
+    offer(60, random::nextLong);
+    assertThat(cluster.await(cluster.admin.locate(POSITION)).interval()).isEqualTo(hot.interval());
+
+    cluster.runFor(seconds(540));
     offer(60, random::nextLong);
     assertThat(cluster.status().ranges()).isEqualTo(64);
     assertEvenLoad();

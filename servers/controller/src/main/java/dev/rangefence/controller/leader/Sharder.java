@@ -31,6 +31,12 @@ final class Sharder {
    */
   private static final Duration SETTLING = Duration.ofMinutes(2);
 
+  /**
+   * A hot key that clients have leased looks cold. A merge would end those leases (C12), and make
+   * it hot again.
+   */
+  private static final Duration ISOLATION = Duration.ofMinutes(10);
+
   /** A server with fewer operations a second than this needs no relief. */
   private static final double BUSY = 1000;
 
@@ -49,6 +55,7 @@ final class Sharder {
   private final RangeTable ranges;
   private List<ServerRecord> overloadedBefore = List.of();
   private final Map<Interval, Long> movedInRound = new HashMap<>();
+  private final Map<Interval, Long> hotInRound = new HashMap<>();
   private long rounds;
   private long mergeCursor = Long.MIN_VALUE;
 
@@ -64,6 +71,7 @@ final class Sharder {
   void round() {
     rounds++;
     movedInRound.values().removeIf(round -> rounds - round > SETTLING.dividedBy(ROUND));
+    hotInRound.values().removeIf(round -> rounds - round > ISOLATION.dividedBy(ROUND));
     List<ServerRecord> servers = leader.leases.inState(State.UP);
     if (!leader.state.sharderOn() || servers.isEmpty()) {
       return;
@@ -91,6 +99,7 @@ final class Sharder {
     for (PositionLoad hot : server.report.hot()) {
       Range range = ranges.at(hot.position());
       if (hot.load() >= HOT_KEY * Math.max(mean, BUSY) && leader.mover.isAtRest(range)) {
+        hotInRound.put(Interval.at(hot.position()), rounds);
         split |= split(range, hot.position());
         split |= split(range, hot.position() + 1);
       }
@@ -160,8 +169,8 @@ final class Sharder {
       if (low != null
           && leader.loads.of(low) + leader.loads.of(high) < coldLoad
           && low.interval().share() + high.interval().share() <= maxShare
-          && leader.isSharders(low)
-          && leader.isSharders(high)) {
+          && mayMerge(low)
+          && mayMerge(high)) {
         join(low, high);
         wanted--;
         low = null;
@@ -169,6 +178,12 @@ final class Sharder {
         low = high;
       }
     }
+  }
+
+  /** Isolation gives way before further splits would be refused. */
+  private boolean mayMerge(Range range) {
+    boolean scarce = ranges.size() > 2 * leader.state.targetRanges();
+    return leader.isSharders(range) && (scarce || !hotInRound.containsKey(range.interval()));
   }
 
   private void join(Range low, Range high) {
