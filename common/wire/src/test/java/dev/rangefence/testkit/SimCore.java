@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * The one core that a process's loops share. Work costs nothing until a test sets a price, and from
@@ -15,6 +16,7 @@ public final class SimCore {
   private final SimWorld world;
   private long messageNanos;
   private long byteNanos;
+  private ToLongFunction<Object> contentNanos = message -> 0;
   private long freeAtNanos;
   private long spentNanos;
 
@@ -33,14 +35,19 @@ public final class SimCore {
     byteNanos = perByte.toNanos();
   }
 
+  /** Charges this as well for each such message, as for the keys that it names. */
+  public void chargeForContent(ToLongFunction<Object> nanos) {
+    contentNanos = nanos;
+  }
+
   /** Charges for some other work of the running task. */
   public void spend(long nanos) {
     freeAtNanos = Math.max(freeAtNanos, world.nowNanos()) + nanos;
     spentNanos += nanos;
   }
 
-  void handle(int messageBytes) {
-    spend(messageNanos + byteNanos * messageBytes);
+  void handle(Object message, int bytes) {
+    spend(messageNanos + byteNanos * bytes + contentNanos.applyAsLong(message));
   }
 
   /** Whether {@code loop} must wait for the core, or leave it to one of {@code all}. */

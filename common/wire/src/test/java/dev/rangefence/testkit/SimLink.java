@@ -138,7 +138,7 @@ final class SimLink<M> implements Link<M> {
       return;
     }
     backlogBytes += bytes.length;
-    process.core().handle(bytes.length);
+    process.core().handle(message, bytes.length);
     Runnable transmit =
         () -> out.carry(message, bytes.length, () -> requireNonNull(remote).take(call, bytes));
     if (open) {
@@ -151,8 +151,9 @@ final class SimLink<M> implements Link<M> {
   private void take(long call, byte[] bytes) {
     arrive(() -> {
       requireNonNull(remote).taken(bytes.length);
-      process.core().handle(bytes.length);
-      receiver.onMessage(call, protocol.codec().decode(bytes));
+      M message = protocol.codec().decode(bytes);
+      process.core().handle(message, bytes.length);
+      receiver.onMessage(call, message);
     });
   }
 

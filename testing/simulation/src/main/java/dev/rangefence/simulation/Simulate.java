@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
 /** The command behind {@code bin/simulate}. */
 @Command(
     name = "simulate",
+    subcommands = Overloads.class,
     mixinStandardHelpOptions = true,
     description = "Runs the seeded simulation on all cores, or replays one seed.")
 public final class Simulate implements Callable<Integer> {
