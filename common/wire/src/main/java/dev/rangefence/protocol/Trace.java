@@ -62,6 +62,11 @@ public final class Trace {
     return level == 0 ? 0 : MIN_SPACING_NANOS << (level - 1);
   }
 
+  /** How far behind the server's loop is, if the answers waited for nothing else, or else 0. */
+  public static long loopDelayNanos(long trace) {
+    return waitedFor(trace) == Wait.NOTHING ? heldNanos(trace) : 0;
+  }
+
   public static long heldNanos(long trace) {
     return ((trace >> HELD_SHIFT) & MAX_HELD) << UNIT_SHIFT;
   }

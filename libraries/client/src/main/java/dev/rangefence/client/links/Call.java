@@ -61,6 +61,11 @@ public abstract class Call {
     return 0;
   }
 
+  /** How many keys it reads. */
+  public int keys() {
+    return 0;
+  }
+
   /** False if more keys can join it for as long as it waits. */
   public boolean full() {
     return true;

@@ -192,9 +192,7 @@ public final class Connection implements Receiver<CacheMessage> {
 
   public void startRead(Call read) {
     enqueue(read, waitingReads);
-    if (waitingReads.isEmpty()) {
-      window.backlogIs(0, 0);
-    } else {
+    if (!waitingReads.isEmpty()) {
       read.heldNanos = clock.nanos();
     }
   }
@@ -313,7 +311,7 @@ public final class Connection implements Receiver<CacheMessage> {
       Call read = waitingReads.remove();
       if (!read.abandoned()) {
         send(read);
-        window.sent(lastCall, read.sentNanos);
+        window.sent(lastCall, read.keys(), read.sentNanos);
         spacing.sent(read);
       }
     }
@@ -411,6 +409,7 @@ public final class Connection implements Receiver<CacheMessage> {
     if (reply instanceof Reply.Answers answers) {
       call.trace = answers.trace();
       call.queuedNanos = transits.queuedNanos(call.trace, call.sentNanos);
+      window.serverIsBehind(Trace.loopDelayNanos(call.trace));
       if (answers.simultaneous()) {
         spacing.asked(Trace.spacingNanos(call.trace), call.fastestNanos);
       }
@@ -449,7 +448,9 @@ public final class Connection implements Receiver<CacheMessage> {
     }
     boolean backlog = state == State.OPEN && !waitingReads.isEmpty();
     window.backlogIs(
-        waitingReads.size(), backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
+        waitingReads.size(),
+        waitingReads.isEmpty() ? 0 : waitingReads.stream().mapToInt(Call::keys).sum(),
+        backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
     boolean expecting = isExpecting();
     detector.tick(expecting);
     if (detector.wantsProbe()) {
@@ -481,7 +482,7 @@ public final class Connection implements Receiver<CacheMessage> {
 
   /** Does what a tick would do, for a connection that is not {@link #isExpecting}. */
   void stopTicking() {
-    window.backlogIs(0, 0);
+    window.backlogIs(0, 0, 0);
     detector.restart();
     ticking = false;
   }

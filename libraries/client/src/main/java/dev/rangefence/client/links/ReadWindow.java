@@ -1,6 +1,5 @@
 package dev.rangefence.client.links;
 
-import dev.rangefence.client.operations.Ticker;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -19,8 +18,11 @@ import java.util.Queue;
  *       time, so that a long link stays full, and shrinks while they are late.
  * </ul>
  *
- * <p>If several requests wait here for a quarter of a second, the link is <em>swamped</em>. Further
- * reads are then paced by the {@code RetryWindow}, or each would leave with its time nearly spent.
+ * <p>The keys that wait or are unanswered have a limit too, beyond which the window is
+ * <em>full</em> and new reads are held back whole. The limit halves for each 20 ms by which the
+ * server says that its loop is behind, or for which several requests have waited here. So all
+ * clients get equal shares, and a fleet of any size adds little to the server's queue. A link that
+ * is merely slow does not lower it.
  */
 public final class ReadWindow {
   /**
@@ -46,19 +48,22 @@ public final class ReadWindow {
   /** A shorter queue is a burst, which passes soonest if nothing is held back. */
   private static final long MIN_LATE_NANOS = 4_000_000;
 
-  private static final long SWAMPED_NANOS = 250_000_000;
+  private static final int MIN_OPEN_KEYS = 8;
+  private static final int MAX_OPEN_KEYS = 1 << 16;
+  private static final long HALVING_NANOS = 20_000_000;
 
   private static final long QUEUE_NANOS = 100_000_000;
 
-  private record Read(long call, long sentNanos) {}
+  private record Read(long call, int keys, long sentNanos) {}
 
   private final Queue<Read> unanswered = new ArrayDeque<>();
   private int maxUnanswered = FIRST_UNANSWERED;
   private long fastestReplyNanos = -1;
   private long usualWaitNanos;
   private int meanAnswerBytes;
-  private long backlogNanos;
-  private boolean swamped;
+  private int waitingKeys;
+  private int unansweredKeys;
+  private int maxOpenKeys = MAX_OPEN_KEYS;
 
   /** How many keys make a request full, going by the sizes of recent answers. */
   public int keysPerRequest() {
@@ -85,8 +90,10 @@ public final class ReadWindow {
     return usualWaitNanos > QUEUE_NANOS + 2 * fastestReplyNanos;
   }
 
-  void sent(long call, long nowNanos) {
-    unanswered.add(new Read(call, nowNanos));
+  void sent(long call, int keys, long nowNanos) {
+    unanswered.add(new Read(call, keys, nowNanos));
+    unansweredKeys += keys;
+    waitingKeys = Math.max(0, waitingKeys - keys);
   }
 
   /** The server has got at least as far as {@code call}. */
@@ -94,6 +101,8 @@ public final class ReadWindow {
     while (!unanswered.isEmpty() && unanswered.element().call <= call) {
       boolean inUse = 2 * unanswered.size() >= maxUnanswered;
       usualWaitNanos += (nowNanos - unanswered.element().sentNanos - usualWaitNanos) >> 4;
+      unansweredKeys -= unanswered.element().keys;
+      maxOpenKeys = Math.min(MAX_OPEN_KEYS, maxOpenKeys + unanswered.element().keys);
       if (isLate(unanswered.remove(), nowNanos)) {
         maxUnanswered = Math.max(MIN_UNANSWERED, maxUnanswered - 1);
       } else if (inUse) {
@@ -125,26 +134,35 @@ public final class ReadWindow {
   }
 
   /**
-   * Takes how many requests have not left, and how long the oldest has waited. So few that they
+   * Takes how many requests and keys have not left, and how long the oldest has waited. So few that they
    * leave with the next replies are no backlog, however slow the server is.
    */
-  void backlogIs(int requests, long nanos) {
-    backlogNanos = requests > MIN_UNANSWERED ? nanos : 0;
-    swamped |= backlogNanos >= SWAMPED_NANOS;
+  void backlogIs(int requests, int keys, long nanos) {
+    waitingKeys = keys;
+    delayIs(requests > MIN_UNANSWERED ? nanos : 0);
   }
 
-  /** Whether more requests wait than it takes to keep the server busy. */
-  public boolean hasQueue() {
-    return backlogNanos > QUEUE_NANOS;
+  /** A server that says it is so far behind must not be taken for silent after a shorter wait. */
+  void serverIsBehind(long nanos) {
+    usualWaitNanos = Math.max(usualWaitNanos, nanos);
+    delayIs(nanos);
   }
 
-  public boolean isSwamped() {
-    return swamped;
+  private void delayIs(long nanos) {
+    if (nanos > 0) {
+      double fitting = MAX_OPEN_KEYS * StrictMath.pow(0.5, (double) nanos / HALVING_NANOS);
+      maxOpenKeys = Math.min(maxOpenKeys, Math.max(MIN_OPEN_KEYS, (int) fitting));
+    }
   }
 
-  /** Nothing is held back elsewhere, so it is swamped only for as long as its backlog stands. */
-  public void calmDown() {
-    swamped = backlogNanos > Ticker.TICK_NANOS;
+  /** Counts a key that has joined a request, and says whether the window is now full. */
+  public boolean addKey() {
+    waitingKeys++;
+    return isFull();
+  }
+
+  public boolean isFull() {
+    return waitingKeys + unansweredKeys >= maxOpenKeys;
   }
 
   public void answered(int valueBytes) {

@@ -199,9 +199,6 @@ public final class OpenOperations {
     operation.older = null;
     operation.newer = null;
     weightBytes.addAndGet(-operation.weightBytes);
-    if (operation.ticket != null) {
-      operation.ticket.end();
-    }
   }
 
   /** Ends what is overdue or cancelled, and says whether anything is still open. */

@@ -1,7 +1,6 @@
 package dev.rangefence.client.operations;
 
 import dev.rangefence.client.Reason;
-import dev.rangefence.client.reads.RetryWindow;
 import dev.rangefence.core.internal.LoopFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,18 +20,6 @@ public abstract class Operation<T extends @Nullable Object> {
 
   /** The bytes of the values that have arrived for it so far. */
   long gatheredBytes;
-
-  /** Null unless it is a read that has been held back for overload. */
-  public RetryWindow.@Nullable Ticket ticket;
-
-  /** Whether it is a read with some key that was no hit. */
-  public boolean missed;
-
-  /** Whether it has waited for want of any server. */
-  public boolean metOutage;
-
-  /** Whether it is a read that a server has told of a large value. */
-  public boolean awaitsLarge;
 
   /**
    * Whether its caller is on another thread than the loop, and so relies on the {@link Watchdog}.
@@ -59,7 +46,7 @@ public abstract class Operation<T extends @Nullable Object> {
     if (obstacle == null) {
       fail(LATE);
     } else {
-      Reason reason = ticket != null && ticket.isToBlame() ? Reason.OVERLOADED : obstacle.reason();
+      Reason reason = wasHeldUpByOverload() ? Reason.OVERLOADED : obstacle.reason();
       fail(new Failure(reason, LATE.detail() + ": " + obstacle.detail()));
     }
   }
@@ -148,9 +135,16 @@ public abstract class Operation<T extends @Nullable Object> {
     }
   }
 
-  public final boolean hasPlace() {
-    return ticket != null && ticket.isPlaced();
+  /** It has to wait for want of any server. */
+  public void onOutage() {}
+
+  /** Whether an overload took most of its time, whatever its latest setback was. */
+  protected boolean wasHeldUpByOverload() {
+    return false;
   }
+
+  /** It no longer counts as open. With a full heap this may be called again. */
+  protected void onLeave(boolean answered) {}
 
   /**
    * Whether it has waited for room for as long as it has left. From then on it may be refused and
@@ -163,6 +157,7 @@ public abstract class Operation<T extends @Nullable Object> {
   private void leave() {
     if (owner != null) {
       owner.remove(this);
+      onLeave(!doomed);
     }
   }
 }

@@ -142,7 +142,7 @@ public final class KeysCall extends Call {
       wantsPageAges |= query.needsAges();
     }
     int same = scratch.fetches.indexOf(key.hashCode());
-    if (mayShare(same, key) && !query.hasPlace()) {
+    if (mayShare(same, key) && !query.hasPermit()) {
       wants.set(same, wants.get(same).sharedWith(query, slot, refusals, false));
       sharers++;
       return;
@@ -162,7 +162,7 @@ public final class KeysCall extends Call {
     wants.ensureCapacity(wants.size() + 1);
     asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
     wants.add(want);
-    if (query.hasPlace()) {
+    if (query.hasPermit()) {
       asks.markRetried();
     }
   }
@@ -208,7 +208,7 @@ public final class KeysCall extends Call {
         && responsible
         && !takingReply // The clocks of the reply must be later than a follower's start.
         && query.round() == 1
-        && !query.hasPlace()
+        && !query.hasPermit()
         && startNanos - sentNanos >= 0
         && deadlineNanos - startNanos >= (query.deadlineNanos - startNanos) / 2;
   }
@@ -232,6 +232,11 @@ public final class KeysCall extends Call {
   @Override
   public boolean full() {
     return largeLength > 0 || wants.size() >= connection.window().keysPerRequest();
+  }
+
+  @Override
+  public int keys() {
+    return wants.size();
   }
 
   @Override
@@ -381,7 +386,7 @@ public final class KeysCall extends Call {
           reads.secondReads().onWin();
         }
         if (group == Spans.ALONE) {
-          reads.retryWindow().missed(each.query()); // Hits come in frames that are of one instant.
+          reads.admission().missed(each.query()); // Hits come in frames that are of one instant.
         }
         each.query().answer(each.slot(), version, best, fromNanos, this, group);
       }

@@ -5,37 +5,40 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Judges, by what becomes of a client's reads, whether an overload is a lasting one, and whether
- * any of those reads are hits. {@link RetryWindow} acts on both.
+ * any of those reads are hits. {@link Admission} acts on both.
  */
 final class OverloadGauge {
-  /** Reads count as all misses while under one in so many is all hits. */
-  static final int FEW = 16;
-
   private static final long PERIOD_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** With fewer refusals than one for so many places, a line can absorb the surplus again. */
-  private static final int PLACES_PER_REFUSAL = 4;
+  /** With fewer refusals than one for so many turns, a queue can absorb the surplus again. */
+  private static final int TURNS_PER_REFUSAL = 4;
 
-  private static final int MIN_SAMPLE = 64;
+  /** After so many reads in a row with a miss, the next is taken to have one too. */
+  private static final int MISSES_IN_A_ROW = 64;
+
+  /** One read in so many is then sent to find out, and one after each pause of that length. */
+  private static final int READS_PER_SAMPLE = 17; // A prime, so that it fits no pattern.
+
+  private static final long SAMPLE_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
 
   /** One read that may wait for ever must not outweigh all the others. */
   private static final long MAX_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final BooleanSupplier idle;
 
-  /** A moving mean of the time that reads have left when they join the line. */
+  /** A moving mean of the time that reads have left when they join a queue. */
   private long patienceNanos;
 
   private boolean lasting;
   private long periodSinceNanos;
-  private int placed;
+  private int admitted;
   private int refused;
 
-  private boolean allMiss;
-  private int sent;
-  private int missed;
+  private int missesInARow;
+  private int unsampled;
+  private long sampledNanos;
 
-  /** Takes whether no read has a place or waits for one. */
+  /** Takes whether no read has a permit or waits. */
   OverloadGauge(BooleanSupplier idle) {
     this.idle = idle;
   }
@@ -47,33 +50,37 @@ final class OverloadGauge {
 
   boolean isLasting(long nowNanos) {
     if (lasting && nowNanos - periodSinceNanos >= PERIOD_NANOS) {
-      lasting = !idle.getAsBoolean() && refused * PLACES_PER_REFUSAL > placed;
+      lasting = !idle.getAsBoolean() && refused * TURNS_PER_REFUSAL > admitted;
       beginPeriod(nowNanos);
-      if (sent >= MIN_SAMPLE) {
-        allMiss = sent - missed < sent / FEW;
-        beginSample();
-      }
     }
     return lasting;
   }
 
-  /** Only while it is lasting. */
   boolean doAllMiss() {
-    return allMiss;
+    return missesInARow == MISSES_IN_A_ROW;
   }
 
-  /** A read was sent without a place. */
-  void sent() {
-    sent++;
+  /** Whether to send a read that is taken to miss. */
+  boolean takesSample(long nowNanos) {
+    if (++unsampled < READS_PER_SAMPLE && Math.abs(nowNanos - sampledNanos) < SAMPLE_PAUSE_NANOS) {
+      return false;
+    }
+    unsampled = 0;
+    sampledNanos = nowNanos;
+    return true;
   }
 
-  /** Such a read has turned out not to be all hits. */
+  /** A read was all hits. */
+  void hit() {
+    missesInARow = 0;
+  }
+
   void missed() {
-    missed++;
+    missesInARow = Math.min(MISSES_IN_A_ROW, missesInARow + 1);
   }
 
-  void placed() {
-    placed++;
+  void admitted() {
+    admitted++;
   }
 
   /** A read has found no place, with {@code leftNanos} until its deadline. */
@@ -86,21 +93,14 @@ final class OverloadGauge {
   void refused(long waitedNanos, long nowNanos) {
     if (!lasting && waitedNanos >= patienceNanos / 3) {
       lasting = true;
-      allMiss = false;
       beginPeriod(nowNanos);
-      beginSample();
     }
     refused++;
   }
 
   private void beginPeriod(long nowNanos) {
     periodSinceNanos = nowNanos;
-    placed = 0;
+    admitted = 0;
     refused = 0;
-  }
-
-  private void beginSample() {
-    sent = 0;
-    missed = 0;
   }
 }

@@ -1,5 +1,7 @@
 package dev.rangefence.client.reads;
 
+import dev.rangefence.client.links.Connection;
+import java.util.List;
 import dev.rangefence.client.Delay;
 import dev.rangefence.client.InPlaceRead;
 import dev.rangefence.client.Reason;
@@ -7,7 +9,6 @@ import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.Lookups;
 import dev.rangefence.client.links.Call;
 import dev.rangefence.client.operations.Failure;
-import dev.rangefence.client.operations.Operation;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import java.util.concurrent.Semaphore;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * Only a {@code ProvisionalReader} sees an answer before the last round has ended.
  */
-public final class Query<T> extends Operation<T> {
+public final class Query<T> extends AdmittedRead<T> {
   private static final boolean[] NO_SLOTS = {};
 
   private final Reads reads;
@@ -38,6 +39,9 @@ public final class Query<T> extends Operation<T> {
 
   /** The slots that a later round still waits for. The first waits for those with no answer. */
   private boolean[] confirming = NO_SLOTS;
+
+  /** Whether a server has told it of a large value. */
+  boolean awaitsLarge;
 
   private int openCount;
   private int round = 1;
@@ -71,7 +75,7 @@ public final class Query<T> extends Operation<T> {
       Function<ReadSet, T> result,
       @Nullable PauseRequests pauses,
       long deadlineNanos) {
-    super(deadlineNanos, (long) Math.max(1, set.unanswered()) * BASE_WEIGHT_BYTES);
+    super(reads.admission(), deadlineNanos, Math.max(1, set.unanswered()));
     this.reads = reads;
     this.set = set;
     this.result = result;
@@ -165,11 +169,16 @@ public final class Query<T> extends Operation<T> {
     }
     if (openCount == 0) {
       endRound(reads.clock().nanos(), reads.clock().wallMillis());
-    } else if (reads.retryWindow().isRefusing()) {
-      reads.retryWindow().screen(this, this::ask);
-    } else {
+    } else if (reads.admission().isCalm()) {
       ask();
+    } else {
+      reads.admission().admit(this, this::ask);
     }
+  }
+
+  @Override
+  List<Connection> servers() {
+    return reads.serversOf(this);
   }
 
   private void ask() {

@@ -1,5 +1,7 @@
 package dev.rangefence.client.reads;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.copies.CopyTable;
 import dev.rangefence.client.copies.PageNames;
@@ -70,7 +72,7 @@ public final class Reads {
   private final Loop loop;
   private final Router router;
   private final Retries retries;
-  private final RetryWindow retryWindow;
+  private final Admission admission;
   private final CopyTable copies;
   private final Counters counters;
   private final PageAsks pageAsks;
@@ -99,7 +101,7 @@ public final class Reads {
     this.loop = loop;
     this.router = router;
     this.retries = retries;
-    this.retryWindow = new RetryWindow(loop, retries);
+    this.admission = new Admission(loop, retries);
     this.copies = copies;
     this.counters = counters;
     this.pageAsks = pageAsks;
@@ -118,8 +120,8 @@ public final class Reads {
     return router;
   }
 
-  RetryWindow retryWindow() {
-    return retryWindow;
+  Admission admission() {
+    return admission;
   }
 
   CopyTable copies() {
@@ -166,11 +168,6 @@ public final class Reads {
     Key key = query.set().key(slot);
     Connection owner = router.owner(key);
     if (owner != null && owner.problem() == null && !avoidOwner) {
-      if (owner.window().isSwamped() && mustWait(owner, query)) {
-        Failure behind = new Failure(Reason.OVERLOADED, owner.address() + " is far behind");
-        holdBack(query, slot, refusals, behind);
-        return;
-      }
       ask(owner, false, query, slot, refusals);
       if (owner.isSlow() || owner.isMute()) {
         askSecond(owner, query, slot);
@@ -190,20 +187,24 @@ public final class Reads {
     }
   }
 
-  /** A swamped link takes only reads with a place, until none has to wait for one. */
-  private boolean mustWait(Connection swamped, Query<?> query) {
-    if (retryWindow.isCalm()) {
-      swamped.window().calmDown();
+  /** Where {@link #route} would send the keys that {@code query} still needs. */
+  List<Connection> serversOf(Query<?> query) {
+    List<Connection> servers = new ArrayList<>();
+    for (int slot = 0; slot < query.set().size(); slot++) {
+      if (query.needs(slot)) {
+        Key key = query.set().key(slot);
+        Connection owner = router.owner(key);
+        Connection server = owner != null && owner.problem() == null ? owner : router.backup(key);
+        if (server != null) {
+          servers.add(server);
+        }
+      }
     }
-    if (query.hasPlace() && swamped.window().hasQueue()) {
-      retryWindow.metQueue();
-    }
-    return swamped.window().isSwamped() && !query.hasPlace();
+    return servers;
   }
 
   private void holdBack(Query<?> query, int slot, int refusals, Failure overload) {
-    query.obstacle = overload;
-    retryWindow.retry(query, overload, refusals, () -> route(query, slot, refusals + 1, false));
+    admission.retry(query, overload, refusals, () -> route(query, slot, refusals + 1, false));
   }
 
   private void ask(Connection server, boolean backup, Query<?> query, int slot, int refusals) {
@@ -221,11 +222,14 @@ public final class Reads {
       call = call(server, backup);
     }
     call.add(query, slot, key, refusals);
+    if (server.window().addKey()) {
+      admission.filled(server);
+    }
   }
 
   /** The owner stays responsible, so a second read that fails is simply forgotten. */
   void askSecond(Connection owner, Query<?> query, int slot) {
-    if (query.ticket != null || retryWindow.isRefusing()) {
+    if (query.ticket != null || !admission.isCalm()) {
       return; // It would only add to the overload.
     }
     Key key = query.set().key(slot);
@@ -252,10 +256,7 @@ public final class Reads {
         counters.redirects.increment();
         router.awaitMapAfter(mapEpoch, () -> route(want.query, want.slot, want.refusals, false));
       }
-      case OVERLOADED -> {
-        retryWindow.shed();
-        holdBack(want.query, want.slot, want.refusals, failure);
-      }
+      case OVERLOADED -> holdBack(want.query, want.slot, want.refusals, failure);
       case UNAVAILABLE -> {
         // An owner that is cut off from storage still answers, so it is never found silent.
         // If its range has moved by the next attempt, it may itself be the backup.

@@ -174,7 +174,7 @@ public final class Router implements ConnectionListener {
       maps.search();
     } else {
       operation.obstacle = whyNoRoute(owner);
-      operation.metOutage = true;
+      operation.onOutage();
       park(attempt);
     }
   }

@@ -48,12 +48,12 @@ final class ReadLimit {
     }
   }
 
-  /** A read has ended in any other way. */
-  void ended(int inFlight, long sentNanos, long nowNanos) {
+  /** A read has ended in any other way, and storage took {@code tookNanos} of its time. */
+  void ended(int inFlight, long sentNanos, long tookNanos, long nowNanos) {
     mostInFlight = Math.max(mostInFlight, inFlight);
-    limit = Math.clamp(MAX_EXCESS * fitting(nowNanos - sentNanos), 1, limit);
+    limit = Math.clamp(MAX_EXCESS * fitting(tookNanos), 1, limit);
     if (sentNanos - roundSinceNanos >= 0) {
-      quickestNanos = Math.min(quickestNanos, nowNanos - sentNanos);
+      quickestNanos = Math.min(quickestNanos, tookNanos);
       answers++;
       if (answers >= limit / 4) {
         beginRound(nextLimit(), nowNanos);

@@ -64,7 +64,7 @@ final class ReadQueues {
 
     void add(Queued next) {
       long nowNanos = next.sinceNanos();
-      long headNanos = queue.isEmpty() ? 0 : nowNanos - queue.element().sinceNanos();
+      long headNanos = queue.isEmpty() ? 0 : headWaitNanos(nowNanos);
       boolean overloaded = window.noteQueue(headNanos, nowNanos);
       if (overloaded) {
         windows.noteOverload(nowNanos);
@@ -95,7 +95,7 @@ final class ReadQueues {
           send(remove(), nowNanos);
         } else if (permits > 0) {
           remove().read().declined(Decline.OVERLOADED); // Others' readers are still waiting.
-        } else if (nowNanos - queue.element().sinceNanos() >= MAX_WAIT_NANOS) {
+        } else if (headWaitNanos(nowNanos) >= MAX_WAIT_NANOS) {
           shed(remove().read());
         } else {
           break;
@@ -109,7 +109,11 @@ final class ReadQueues {
 
     /** Where there is no queue, a read whose readers have left costs nobody, and is kept. */
     private boolean isFresh(long nowNanos) {
-      return nowNanos - queue.element().sinceNanos() < ReadWindow.STANDING_NANOS;
+      return headWaitNanos(nowNanos) < ReadWindow.STANDING_NANOS;
+    }
+
+    private long headWaitNanos(long nowNanos) {
+      return shard.delay().netNanos(queue.element().sinceNanos(), nowNanos);
     }
 
     private Queued remove() {
@@ -119,7 +123,7 @@ final class ReadQueues {
 
     private void expireSoon(long nowNanos) {
       if (!expiryDue && !queue.isEmpty()) {
-        long leftNanos = queue.element().sinceNanos() + MAX_WAIT_NANOS - nowNanos;
+        long leftNanos = MAX_WAIT_NANOS - headWaitNanos(nowNanos);
         shard.loop().schedule(Math.max(0, leftNanos), this::expire);
         expiryDue = true;
       }
@@ -143,7 +147,7 @@ final class ReadQueues {
         Queued sent, long sentNanos, @Nullable Stored stored, @Nullable Throwable failure) {
       Decline why = stored == null ? shard.storageFailed(sent.key().position(), failure) : null;
       boolean refused = why != null && why.isOverload();
-      window.ended(turn, sentNanos, why);
+      window.ended(turn, sentNanos, shard.delay().netNanos(sentNanos, nowNanos()), why);
       if (stored != null || refused) {
         windows.noteAnswer();
       }

@@ -82,13 +82,13 @@ final class ReadWindow {
   }
 
   /** Takes back the permit of a read that has ended, with a value unless there is a reason why. */
-  synchronized void ended(Turn turn, long sentNanos, @Nullable Decline why) {
+  synchronized void ended(Turn turn, long sentNanos, long tookNanos, @Nullable Decline why) {
     boolean refused = why != null && why.isOverload();
     outage = refused ? null : why;
     if (refused) {
       limit.refused(out, sentNanos, clock.nanos());
     } else {
-      limit.ended(out, sentNanos, clock.nanos());
+      limit.ended(out, sentNanos, tookNanos, clock.nanos());
     }
     giveBack(turn, 1);
   }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Shard {
   private final Shared shared;
   private final Loop loop;
+  private final LoopDelay delay;
   private final Store store;
   private final Partition partition;
   private final KeySetLoader keySetLoader;
@@ -54,6 +55,7 @@ final class Shard {
     this.writeGate = writeGate;
     this.shared = shared;
     this.loop = loop;
+    this.delay = new LoopDelay(loop);
     this.store = store;
     this.partition = partition;
     this.writes = new Writes(this, loop);
@@ -171,6 +173,10 @@ final class Shard {
 
   Loop loop() {
     return loop;
+  }
+
+  LoopDelay delay() {
+    return delay;
   }
 
   Store store() {

@@ -180,11 +180,16 @@ public final class Shards {
 
   /** The store that belongs to {@code loop}, which must be one of the server's. */
   public Store storeOf(Loop loop) {
-    return shards.stream()
-        .filter(shard -> shard.loop().equals(loop))
-        .findFirst()
-        .orElseThrow()
-        .store();
+    return shardOn(loop).store();
+  }
+
+  /** The same for its delay. */
+  public LoopDelay delayOf(Loop loop) {
+    return shardOn(loop).delay();
+  }
+
+  private Shard shardOn(Loop loop) {
+    return shards.stream().filter(shard -> shard.loop().equals(loop)).findFirst().orElseThrow();
   }
 
   /** Has each loop ask storage about keys all over the positions, and drops the answers. */

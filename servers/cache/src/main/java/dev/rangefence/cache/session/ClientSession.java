@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.keys.LoopDelay;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.Shards;
@@ -45,6 +46,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private final Network network;
   private final Shared shared;
   private final Shards shards;
+  private final LoopDelay loopDelay;
   private final MapWatchers watchers;
   private final StatsGatherer stats;
   private final ReadLeaseHolder holder;
@@ -75,6 +77,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     this.network = network;
     this.shared = shared;
     this.shards = shards;
+    this.loopDelay = shards.delayOf(link.loop());
     this.watchers = watchers;
     this.stats = stats;
     this.pauses = new ClientPauses(shared.pauses(), link.loop());
@@ -339,6 +342,10 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   Shards shards() {
     return shards;
+  }
+
+  LoopDelay loopDelay() {
+    return loopDelay;
   }
 
   LateAnswers lateAnswers() {

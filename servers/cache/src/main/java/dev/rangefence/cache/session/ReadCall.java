@@ -119,7 +119,7 @@ final class ReadCall {
     }
     if (refusals.size() > 0) {
       session.permission().noteDenial(request);
-      send(refusals, false, 0, Trace.of(startNanos));
+      send(refusals, false, 0, promptTrace());
     }
   }
 
@@ -134,7 +134,7 @@ final class ReadCall {
 
   /** The client takes a read with no reply for a queue at the server, and holds others back. */
   private void sendReceipt() {
-    send(new AnswerBatch(0), false, 0, Trace.of(startNanos));
+    send(new AnswerBatch(0), false, 0, promptTrace());
   }
 
   private void advance() {
@@ -227,7 +227,7 @@ final class ReadCall {
       } else if (answers.size() > 0) {
         shared.counters().add(Count.HITS, answers.size());
         long spacingNanos = SCRATCH.get().spacing().nanos(shared.clock(), instantNanos);
-        send(answers, true, leaseNanosLeft, Trace.withSpacing(Trace.of(startNanos), spacingNanos));
+        send(answers, true, leaseNanosLeft, Trace.withSpacing(promptTrace(), spacingNanos));
       }
     }
     if (!misses.isEmpty()) {
@@ -302,7 +302,7 @@ final class ReadCall {
       }
     }
     if (refusals.size() > 0) {
-      send(refusals, false, 0, Trace.of(startNanos));
+      send(refusals, false, 0, promptTrace());
     }
   }
 
@@ -322,6 +322,11 @@ final class ReadCall {
             trace,
             answers,
             session.holder().recallsSent()));
+  }
+
+  /** For what is answered at once. Clients size their windows by the loop's delay. */
+  private long promptTrace() {
+    return Trace.of(startNanos, Trace.Wait.NOTHING, session.loopDelay().nanos(startNanos));
   }
 
   private void noteReply() {

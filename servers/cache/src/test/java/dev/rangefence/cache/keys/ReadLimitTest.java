@@ -23,7 +23,7 @@ final class ReadLimitTest {
       delayNanos = delayOfReads.applyAsLong(reads);
       nowNanos += delayNanos;
       for (int inFlight = reads; inFlight > 0; inFlight--) {
-        limit.ended(inFlight, sentNanos, nowNanos);
+        limit.ended(inFlight, sentNanos, delayNanos, nowNanos);
       }
     }
     return delayNanos;
@@ -69,7 +69,7 @@ final class ReadLimitTest {
   void aLimitThatIsNotUsedFallsBack() {
     fill(20, _ -> MILLISECOND);
     for (int read = 0; read < 1000; read++) {
-      limit.ended(1, nowNanos, nowNanos + MILLISECOND);
+      limit.ended(1, nowNanos, MILLISECOND, nowNanos + MILLISECOND);
       nowNanos += MILLISECOND;
     }
 

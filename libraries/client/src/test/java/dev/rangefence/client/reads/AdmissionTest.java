@@ -4,10 +4,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.operations.Failure;
-import dev.rangefence.client.operations.Operation;
 import dev.rangefence.client.operations.Retries;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
@@ -16,20 +16,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * The server turns away each miss that has no place. It answers 2,000 others a second, and sheds
+ * The server turns away each miss that has no permit. It answers 2,000 others a second, and sheds
  * those that would wait over 100 ms for their turn.
  */
-class RetryWindowTest {
+class AdmissionTest {
   private static final int CAPACITY = 2000;
   private static final Duration LONGEST_WAIT = ofMillis(100);
   private static final Failure SHED = new Failure(Reason.OVERLOADED, "shed");
 
   private final SimWorld world = new SimWorld(1);
   private final Loop loop = world.process("app", Role.CLIENT).loop();
-  private final RetryWindow window = new RetryWindow(loop, new Retries(loop));
+  private final Admission admission = new Admission(loop, new Retries(loop));
   private final List<Long> answerWaits = new ArrayList<>();
   private final List<Long> refusalWaits = new ArrayList<>();
   private long busyUntilNanos = loop.clock().nanos();
@@ -38,11 +37,22 @@ class RetryWindowTest {
   private Duration delay = Duration.ZERO;
   private int hitsEvery;
   private boolean closedLoop;
-  private boolean saysItSheds;
   private boolean afterOutage;
   private int begun;
   private int hits;
   private int turnedAway;
+
+  /** Of one key, on a link that is never full. */
+  private abstract class Read extends AdmittedRead<Boolean> {
+    Read(long deadlineNanos) {
+      super(admission, deadlineNanos, 1);
+    }
+
+    @Override
+    List<Connection> servers() {
+      return List.of();
+    }
+  }
 
   private void read() {
     read(ofSeconds(5));
@@ -50,13 +60,13 @@ class RetryWindowTest {
 
   private void read(Duration timeout) {
     long beganNanos = loop.clock().nanos();
-    Operation<Boolean> read =
-        new Operation<>(beganNanos + timeout.toNanos(), Operation.BASE_WEIGHT_BYTES) {
+    Read read =
+        new Read(beganNanos + timeout.toNanos()) {
           @Override
           public void start() {
             long nowNanos = loop.clock().nanos();
             if (busyUntilNanos - nowNanos > LONGEST_WAIT.toNanos()) {
-              loop.execute(() -> window.retry(this, SHED, 1, this::start));
+              loop.execute(() -> admission.retry(this, SHED, 1, this::start));
             } else {
               busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + 1_000_000_000 / capacity;
               loop.schedule(busyUntilNanos - nowNanos + delay.toNanos(), () -> finish(true));
@@ -66,27 +76,24 @@ class RetryWindowTest {
     read.metOutage = afterOutage;
     read.future.whenComplete((answer, failure) -> {
       (failure == null ? answerWaits : refusalWaits).add(loop.clock().nanos() - beganNanos);
-      if (read.ticket != null) {
-        read.ticket.end();
-      }
+      admission.ended(read, failure == null);
       if (closedLoop) {
         loop.execute(this::read);
       }
     });
-    window.screen(read, () -> send(read));
+    admission.admit(read, () -> send(read));
   }
 
-  private void send(Operation<?> read) {
+  private void send(Read read) {
     if (read.ticket != null) {
+      admission.missed(read);
       read.start();
     } else if (hitsEvery > 0 && ++begun % hitsEvery == 0) {
       hits++;
+      admission.ended(read, true);
     } else {
       turnedAway++;
-      if (saysItSheds) {
-        window.shed();
-      }
-      window.retry(read, SHED, 0, read::start);
+      admission.retry(read, SHED, 0, read::start);
     }
   }
 
@@ -109,14 +116,14 @@ class RetryWindowTest {
 
   private Reason reasonAfterBeingShedFor(Duration time) {
     long deadlineNanos = loop.clock().nanos() + ofSeconds(5).toNanos();
-    Operation<Boolean> read =
-        new Operation<>(deadlineNanos, Operation.BASE_WEIGHT_BYTES) {
+    Read read =
+        new Read(deadlineNanos) {
           @Override
           public void start() {}
         };
-    window.retry(read, SHED, 0, read::start);
+    admission.retry(read, SHED, 0, read::start);
     world.runFor(time);
-    window.retry(read, SHED, 1, read::start);
+    admission.retry(read, SHED, 1, read::start);
     read.obstacle = new Failure(Reason.UNAVAILABLE, "the key's range has moved");
     read.timeOut();
     return read.future.handle((answer, late) -> ((ReadException) late).reason()).join();
@@ -145,7 +152,6 @@ class RetryWindowTest {
   }
 
   @Test
-  @ExpectedToFail("a server that is slow for most of a timeout is taken for lastingly overloaded")
   void norDoesOneThatStaysColdForLonger() {
     capacity = CAPACITY / 10;
     world.after(ofMillis(4500).toNanos(), () -> capacity = CAPACITY);
@@ -155,7 +161,6 @@ class RetryWindowTest {
   }
 
   @Test
-  @ExpectedToFail("near capacity, the backlog of one stall is taken for a lasting overload")
   void nearCapacityAStallCostsNoReadThatHasTime() {
     world.after(ofSeconds(1).toNanos(), () -> busyUntilNanos += ofMillis(3500).toNanos());
     offer(CAPACITY * 9 / 10, ofSeconds(10));
@@ -217,8 +222,7 @@ class RetryWindowTest {
   }
 
   @Test
-  void twiceTheCapacityIsKnownToLastSoonerIfTheServerSaysThatItSheds() {
-    saysItSheds = true;
+  void twiceTheCapacityIsKnownToLastAfterEightSeconds() {
     offer(2 * CAPACITY, ofSeconds(8));
 
     offer(2 * CAPACITY, ofSeconds(3));
