@@ -137,12 +137,12 @@ enum OverloadTrial {
         new Calls(cluster.world, cluster.writes(cluster.clients("bulk", CLIENTS), "bulk", 20_000));
     Calls polite =
         new Calls(cluster.world, cluster.writes(cluster.clients("polite", 1), "own", 1000));
-    cluster.chargeStorage(1_000_000, 0);
+    cluster.chargeStorage(400_000, 0);
     double capacity = flood.capacity(128);
     long startNanos = cluster.world.nowNanos();
     trace(cluster, flood, 24);
     flood.offer(5 * capacity, 12);
-    polite.offer(capacity / 100, 24);
+    polite.offer(capacity / 200, 24);
     cluster.world.runFor(ofSeconds(12));
     flood.offer(0.5 * capacity, 12);
     cluster.world.runFor(ofSeconds(23));

@@ -92,17 +92,13 @@ final class GroupChannel implements LeaderSearch.Listener {
   private final LeaderNews news;
   private final Listener listener;
   private final LeaderSearch search;
-  private final WriteWindow window;
+  private final SendWindow window;
   private final Deque<PendingRequest> installs = new ArrayDeque<>();
   private final Deque<PendingRequest> writes = new ArrayDeque<>();
-
-  /** Writes with little time. They get every other turn, so that neither kind starves the other. */
-  private final Deque<PendingRequest> hurried = new ArrayDeque<>();
-
   private final Deque<PendingRequest> reads = new ArrayDeque<>();
   private final Deque<PendingRequest> misses = new ArrayDeque<>();
   private final List<Deque<PendingRequest>> queues =
-      List.of(installs, writes, hurried, reads, misses);
+      List.of(installs, writes, reads, misses);
   private final Map<Long, Attempt> inFlight = new LinkedHashMap<>();
   private long lastAttempt;
   private int readsInFlight;
@@ -114,7 +110,6 @@ final class GroupChannel implements LeaderSearch.Listener {
   private long readAnsweredNanos;
 
   private boolean searching;
-  private boolean lastWasHurried;
 
   /** The installs of one turn of the loop share messages, and so do its misses. */
   private boolean gathering;
@@ -133,7 +128,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     this.probedNanos = loop.clock().nanos();
     this.answeredNanos = probedNanos - WORKING_NANOS;
     this.readAnsweredNanos = answeredNanos;
-    this.window = new WriteWindow(probedNanos);
+    this.window = new SendWindow(probedNanos);
   }
 
   void suggest(List<Address> members) {
@@ -141,11 +136,8 @@ final class GroupChannel implements LeaderSearch.Listener {
   }
 
   void submit(PendingRequest pending) {
-    if (pending.isHurried()) {
-      window.hurry(pending.patienceNanos, loop.clock().nanos());
-    }
     if ((pending.isRead() && !pending.isMiss()) || pending.isWrite()) {
-      (pending.isRead() ? reads : pending.isHurried() ? hurried : writes).add(pending);
+      (pending.isRead() ? reads : writes).add(pending);
       flush();
       return;
     }
@@ -191,7 +183,6 @@ final class GroupChannel implements LeaderSearch.Listener {
       return waiting;
     }
     shedOverdue(writes, now);
-    shedOverdue(hurried, now);
     shedOverdue(reads, now);
     return null;
   }
@@ -268,16 +259,9 @@ final class GroupChannel implements LeaderSearch.Listener {
   }
 
   private void sendWrites(LeaderPath leader) {
-    while (!(writes.isEmpty() && hurried.isEmpty()) && window.hasRoom()) {
-      boolean hurries = !hurried.isEmpty() && (!lastWasHurried || writes.isEmpty());
-      PendingRequest next = (hurries ? hurried : writes).remove();
-      if (hurries && next.isOverdue(loop.clock().nanos() + window.queueNanos())) {
-        next.reply.complete(new Shed(WriteResult.Reason.OVERLOADED));
-      } else {
-        lastWasHurried = hurries;
-        window.sent(next.writeBytes());
-        send(next, leader);
-      }
+    while (!writes.isEmpty() && window.hasRoom()) {
+      window.sent(writes.element().writeBytes());
+      send(writes.remove(), leader);
     }
   }
 

@@ -89,10 +89,6 @@ final class PendingRequest {
     return request instanceof Apply;
   }
 
-  boolean isHurried() {
-    return patienceNanos < PATIENCE_NANOS;
-  }
-
   /** Nothing unless it is a write. */
   int writeBytes() {
     return writeBytes;

@@ -84,13 +84,16 @@ final class Commit {
   private void attempt() {
     long sentNanos = shard.loop().clock().nanos();
     long hurryNanos = members.getFirst().write().pending().hurryNanos();
+    WriteWindow window = shard.writeWindowAt(write.position());
+    WriteWindow.Sent sent = window.send(write.cost(), sentNanos);
     Futures.whenDone(
         doubted || hurryNanos == 0
             ? shard.store().write(write)
             : shard.store().writeSoon(write, hurryNanos),
         shard.loop(),
         (result, _) -> {
-          shard.writeGate().storageAnswered(write.cost(), sentNanos, shard.loop().clock().nanos());
+          long tookNanos = shard.delay().netNanos(sentNanos, shard.loop().clock().nanos());
+          window.ended(sent, tookNanos, result instanceof WriteResult.Applied);
           decide(result);
         });
   }

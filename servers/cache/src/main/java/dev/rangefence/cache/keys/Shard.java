@@ -40,7 +40,7 @@ final class Shard {
   private final Claims claims = new Claims();
   private final Writes writes;
   private final Listings listings;
-  private final WriteGate writeGate;
+  private final Map<Integer, WriteWindow> writeWindows;
   private boolean closed;
 
   Shard(
@@ -50,9 +50,9 @@ final class Shard {
       Partition partition,
       long keySetBytes,
       ListingMemory listingMemory,
-      WriteGate writeGate,
+      Map<Integer, WriteWindow> writeWindows,
       ReadWindows windows) {
-    this.writeGate = writeGate;
+    this.writeWindows = writeWindows;
     this.shared = shared;
     this.loop = loop;
     this.delay = new LoopDelay(loop);
@@ -207,8 +207,9 @@ final class Shard {
     return shared.pauses();
   }
 
-  WriteGate writeGate() {
-    return writeGate;
+  WriteWindow writeWindowAt(long position) {
+    return writeWindows.computeIfAbsent(
+        store.groupOf(position), _ -> new WriteWindow(loop.clock().nanos()));
   }
 
   Listings listings() {

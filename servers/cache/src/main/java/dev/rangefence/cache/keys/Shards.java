@@ -1,5 +1,7 @@
 package dev.rangefence.cache.keys;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
@@ -31,7 +33,6 @@ import java.util.stream.IntStream;
  * those that would make the server hold too much. Replies come on any thread, perhaps in the call.
  */
 public final class Shards {
-  private static final int OVERHEAD_BYTES_PER_KEY = 1024;
   private static final int MAX_WAITING_READERS = 65_536;
 
   /** How much more a write or a page costs a server than a hit does, for the sharder. */
@@ -50,14 +51,14 @@ public final class Shards {
   private final AnswerFilter leaving = new Leaving();
   private final MemoryBudget lateValues = MemoryBudget.partOfHeap(16);
   private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(32);
-  private final WriteGate writeGate;
+  private final WriteGate writeGate = new WriteGate();
 
   public Shards(
       Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
     this.shared = shared;
-    this.writeGate = new WriteGate(shared.clock().nanos());
     this.windows = new ReadWindows(shared.clock());
     ListingMemory listingMemory = new ListingMemory(listingBytes);
+    Map<Integer, WriteWindow> writeWindows = new ConcurrentHashMap<>();
     for (Loop loop : loops) {
       shards.add(
           new Shard(
@@ -67,7 +68,7 @@ public final class Shards {
               shared.entries().partition(shards.size()),
               keySetBytes / loops.size(),
               listingMemory,
-              writeGate,
+              writeWindows,
               windows));
     }
   }
@@ -152,10 +153,9 @@ public final class Shards {
     shared.counters().add(Count.WRITES);
     Transaction transaction = write.transaction();
     long position = transaction.anyKey().position();
-    long bytes = (long) OVERHEAD_BYTES_PER_KEY * transaction.parts() + transaction.bytes();
+    long bytes = WriteGate.bytesOf(transaction);
     if (!writeGate.tryEnter(sender, bytes)) {
-      shared.counters().add(Count.SHED);
-      onReply.accept(new Reply.Refused(Refusal.OVERLOADED, shared.ownership().map().epoch()));
+      onReply.accept(refusal(Refusal.OVERLOADED));
       return;
     }
     shared.ownership().recordLoad(position, loadOf(transaction));
@@ -167,10 +167,24 @@ public final class Shards {
           onReply.accept(reply);
         };
     Shard shard = shards.get(numberOf(position));
-    Runnable accept = () -> shard.writes().accept(write, byLoader, counted);
+    Runnable begin = () -> shard.writes().accept(write, byLoader, counted);
+    long rankNanos = sender.rankNanos(bytes, shared.clock().nanos());
+    Runnable accept =
+        () -> {
+          if (shard.writeWindowAt(position).isFull() && !transaction.changes().isEmpty()) {
+            QueuedWrite.await(shard, write, rankNanos, begin, why -> counted.accept(refusal(why)));
+          } else {
+            begin.run();
+          }
+        };
     if (!shared.pauses().holds(write.transaction(), Stage.ARRIVED, shard.loop(), accept)) {
       shard.loop().execute(accept);
     }
+  }
+
+  private Reply refusal(Refusal why) {
+    shared.counters().add(why == Refusal.OVERLOADED ? Count.SHED : Count.REFUSED_WRITES);
+    return new Reply.Refused(why, shared.ownership().map().epoch());
   }
 
   /** What a write counts as in the server's load, in hits. */

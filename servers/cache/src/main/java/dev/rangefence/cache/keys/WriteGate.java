@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.protocol.Transaction;
 import dev.rangefence.core.internal.FairShare;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,23 +8,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which writes a server takes on. It takes as many as storage commits soon, so that a
- * surplus waits in its clients. A link with under half an equal share of that limit passes it, so
- * one that writes little is not refused beside those that flood. Of the memory, which is a hard
- * limit, each gets a {@link FairShare}. From any thread.
+ * Bounds the memory of a server's open writes. Each link gets a {@link FairShare} of it. From any
+ * thread.
  */
 public final class WriteGate {
   /** Room for the largest write beside others. */
   private static final long MAX_BYTES = 32 << 20;
 
-  /** Enough to keep storage's pipelines full. */
-  private static final long MIN_LIMIT_BYTES = 4 << 20;
+  private static final int OVERHEAD_BYTES_PER_KEY = 1024;
 
-  /** A larger write counts as this much against the limit, or it might never fit. */
-  private static final long MAX_WEIGHT_BYTES = MIN_LIMIT_BYTES / 4;
+  /** A reservation counts as at least this, so the memory limit also bounds their number. */
+  private static final long LARGE_BYTES = 1 << 20;
 
-  private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
-  private static final int GROWTH_DIVISOR = 8;
+  /** Smaller writes get only this much of it, or a large one might never fit. */
+  private static final long MAX_SMALL_BYTES = 8 << 20;
+
+  /** A link with less than this open passes that limit, and so gets to its turn beside a flood. */
+  private static final long LIGHT_BYTES = 40 << 10;
 
   /** Room that is not used by then is given up, so that a stalled client does not keep it. */
   public static final Duration RESERVATION_TERM = Duration.ofSeconds(3);
@@ -39,20 +40,32 @@ public final class WriteGate {
 
   /** One link's part of the open writes. */
   public static final class Sender {
-    private long bytes;
-    private long weightBytes;
+    /** Offered bytes count for less by a factor of e after this time. */
+    private static final double MEMORY_NANOS = 4e9;
+
     private final List<Reservation> reservations = new ArrayList<>(0);
+    private long bytes;
+    private long smallBytes;
+    private double offeredBytes;
+    private long offeredNanos;
+
+    /**
+     * Counts a write, and returns its place in a {@link WriteWindow}'s queue: the more this link
+     * has lately offered, the further back. So a light writer passes a flood, the heaviest are
+     * refused first, and each link's writes keep their order. On the link's loop.
+     */
+    long rankNanos(long writeBytes, long nowNanos) {
+      double age = Math.abs((nowNanos - offeredNanos) / MEMORY_NANOS);
+      offeredBytes = offeredBytes * StrictMath.exp(-age) + writeBytes;
+      offeredNanos = nowNanos;
+      return nowNanos + (long) (MEMORY_NANOS * StrictMath.log(offeredBytes));
+    }
   }
 
   private final Sender all = new Sender();
-  private long limitBytes = MAX_BYTES;
-  private long shrunkNanos;
 
-  /** Those with open writes. */
-  private int senders;
-
-  WriteGate(long nowNanos) {
-    shrunkNanos = nowNanos;
+  static long bytesOf(Transaction transaction) {
+    return (long) OVERHEAD_BYTES_PER_KEY * transaction.parts() + transaction.bytes();
   }
 
   /** Whether a write of about this size is worth taking from its link. */
@@ -62,8 +75,7 @@ public final class WriteGate {
 
   /** Returns null if there is no room, or else what gives it up unless its write has come. */
   public synchronized @Nullable Runnable tryReserve(Sender sender, long bytes) {
-    // Each counts as at least a large write, so the memory limit also bounds their number.
-    Reservation reservation = new Reservation(Math.max(bytes, MAX_WEIGHT_BYTES));
+    Reservation reservation = new Reservation(Math.max(bytes, LARGE_BYTES));
     if (!tryCount(sender, reservation.bytes)) {
       return null;
     }
@@ -93,41 +105,26 @@ public final class WriteGate {
   }
 
   private boolean tryCount(Sender sender, long bytes) {
-    long weight = Math.min(bytes, MAX_WEIGHT_BYTES);
-    // Many links with one write each can pass the limit together. A link is then light if it has no
-    // more than the mean.
-    boolean light =
-        sender.weightBytes <= limitBytes / (2L * (senders + 1))
-            || sender.weightBytes + weight <= all.weightBytes / (senders + 1);
-    boolean fits = hasMemoryFor(sender, bytes) && (light || all.weightBytes + weight <= limitBytes);
+    boolean fits =
+        hasMemoryFor(sender, bytes)
+            && (bytes >= LARGE_BYTES
+                || sender.smallBytes <= Math.max(0, LIGHT_BYTES - bytes)
+                || all.smallBytes + bytes <= MAX_SMALL_BYTES);
     if (fits) {
-      count(sender, bytes, weight);
+      count(sender, bytes);
     }
     return fits;
   }
 
   synchronized void leave(Sender sender, long bytes) {
-    count(sender, -bytes, -Math.min(bytes, MAX_WEIGHT_BYTES));
+    count(sender, -bytes);
   }
 
-  /**
-   * Only the wait for storage counts. Writes that queue for one hot key say nothing of the rest.
-   */
-  synchronized void storageAnswered(long bytes, long sentNanos, long nowNanos) {
-    if (nowNanos - sentNanos <= SLOW_NANOS) {
-      limitBytes = Math.min(MAX_BYTES, limitBytes + bytes / GROWTH_DIVISOR);
-    } else if (sentNanos - shrunkNanos >= 0) {
-      // Once a round: the writes that were sent before the last change say nothing about it.
-      shrunkNanos = nowNanos;
-      limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - limitBytes / 4);
-    }
-  }
-
-  private void count(Sender sender, long bytes, long weight) {
-    senders += Long.signum(sender.bytes + bytes) - Long.signum(sender.bytes);
+  private void count(Sender sender, long bytes) {
+    long smallBytes = Math.abs(bytes) < LARGE_BYTES ? bytes : 0;
     sender.bytes += bytes;
-    sender.weightBytes += weight;
+    sender.smallBytes += smallBytes;
     all.bytes += bytes;
-    all.weightBytes += weight;
+    all.smallBytes += smallBytes;
   }
 }

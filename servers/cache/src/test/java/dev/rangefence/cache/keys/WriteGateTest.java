@@ -3,6 +3,8 @@ package dev.rangefence.cache.keys;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
+import java.util.List;
 import dev.rangefence.core.internal.Limits;
 import org.junit.jupiter.api.Test;
 
@@ -10,9 +12,8 @@ class WriteGateTest {
   private static final int BYTES = 64 << 10;
   private static final long SECOND = 1_000_000_000;
 
-  private final WriteGate gate = new WriteGate(0);
+  private final WriteGate gate = new WriteGate();
   private final WriteGate.Sender heavy = new WriteGate.Sender();
-  private long nowNanos;
 
   private int flood() {
     int entered = 0;
@@ -22,44 +23,13 @@ class WriteGateTest {
     return entered;
   }
 
-  /** Floods, has each write take so long, and returns how many got in. */
-  private int round(long tookNanos) {
-    int entered = flood();
-    for (int i = 0; i < entered; i++) {
-      gate.storageAnswered(BYTES, nowNanos, nowNanos + tookNanos);
-      gate.leave(heavy, BYTES);
-    }
-    nowNanos += tookNanos;
-    return entered;
-  }
-
-  private int rounds(long tookNanos) {
-    for (int i = 0; i < 30; i++) {
-      round(tookNanos);
-    }
-    return round(tookNanos);
-  }
-
   @Test
-  void itTakesFewWritesWhileCommitsAreSlowAndAllAgainOnceTheyAreQuick() {
-    int atFirst = round(0);
+  void aLightWriterRanksAheadOfAFloodWhoseWritesKeepTheirOrder() {
+    List<Long> ranks =
+        LongStream.range(0, 100).mapToObj(i -> heavy.rankNanos(BYTES, i * SECOND / 100)).toList();
 
-    assertThat(rounds(SECOND)).isBetween(1, atFirst / 4);
-    assertThat(rounds(SECOND / 100)).isEqualTo(atFirst);
-  }
-
-  @Test
-  void besideACrowdAWriterOfSmallValuesGetsAsManyBytesAsEachOfThem() {
-    rounds(SECOND);
-    for (int i = 0; i < 300; i++) {
-      assertThat(gate.tryEnter(new WriteGate.Sender(), BYTES)).isTrue();
-    }
-
-    WriteGate.Sender small = new WriteGate.Sender();
-    for (int i = 0; i < 15; i++) {
-      assertThat(gate.tryEnter(small, BYTES / 16)).isTrue();
-    }
-    assertThat(gate.tryEnter(small, BYTES / 8)).isFalse();
+    assertThat(ranks).isSorted();
+    assertThat(new WriteGate.Sender().rankNanos(BYTES, SECOND)).isLessThan(ranks.get(1));
   }
 
   @Test
@@ -80,7 +50,6 @@ class WriteGateTest {
 
   @Test
   void aLightWriterAndTheLargestWritePassAFlood() {
-    rounds(SECOND);
     flood();
 
     assertThat(gate.tryEnter(new WriteGate.Sender(), BYTES)).isTrue();

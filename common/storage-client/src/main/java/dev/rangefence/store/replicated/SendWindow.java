@@ -6,12 +6,11 @@ import java.time.Duration;
  * How many bytes of writes one store may have on their way to one group. It shrinks when replies
  * are slow and grows when they are quick, so an excess waits in the store, where it can still be
  * refused for certain. In a connection's buffers it could only time out, be resent, and add to the
- * excess.
+ * excess. A cache server sends little beyond it but resends, which its own window cannot refuse.
  */
-final class WriteWindow {
+final class SendWindow {
   private static final long SLOW_NANOS = Duration.ofMillis(250).toNanos();
   private static final long QUICK_NANOS = SLOW_NANOS / 4;
-  private static final long HURRY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FIRST_BYTES = 256 << 10;
   private static final long MAX_BYTES = 2 << 20;
   private static final long STEP_BYTES = 16 << 10;
@@ -19,40 +18,14 @@ final class WriteWindow {
   private long limitBytes = FIRST_BYTES;
   private long openBytes;
   private long shrunkNanos;
-  private long lastTookNanos;
-  private long hurrySlowNanos;
-  private long hurryUntilNanos;
 
-  WriteWindow(long nowNanos) {
+  SendWindow(long nowNanos) {
     shrunkNanos = nowNanos;
-    hurryUntilNanos = nowNanos;
   }
 
   /** There is always room for one write, of any size. */
   boolean hasRoom() {
     return openBytes < limitBytes;
-  }
-
-  /**
-   * For a while, replies are slow if they take a third of this time. The window must earn its size
-   * anew by that measure.
-   */
-  void hurry(long patienceNanos, long nowNanos) {
-    if (nowNanos - hurryUntilNanos >= 0) {
-      limitBytes = Math.min(limitBytes, 2 * STEP_BYTES);
-    }
-    hurrySlowNanos = Math.max(QUICK_NANOS, patienceNanos / 3);
-    hurryUntilNanos = nowNanos + HURRY_NANOS;
-  }
-
-  /** How long a write is likely to stand at storage behind this store's others. */
-  long queueNanos() {
-    return isCrowded() ? lastTookNanos : 0;
-  }
-
-  /** So few writes are not the cause of a queue, however slow storage is. */
-  private boolean isCrowded() {
-    return openBytes > STEP_BYTES;
   }
 
   void sent(int bytes) {
@@ -62,15 +35,10 @@ final class WriteWindow {
   /** The write is no longer on its way, whatever became of it. */
   void ended(int bytes, long sentNanos, long nowNanos) {
     long tookNanos = nowNanos - sentNanos;
-    lastTookNanos = tookNanos;
-    boolean holdsUpHurried =
-        nowNanos - hurryUntilNanos < 0 && isCrowded() && tookNanos > hurrySlowNanos;
-    if (tookNanos > SLOW_NANOS || holdsUpHurried) {
+    if (tookNanos > SLOW_NANOS) {
       // Once a round: the writes that were sent before the last change say nothing about it.
       if (sentNanos - shrunkNanos >= 0) {
-        limitBytes =
-            Math.max(
-                STEP_BYTES, (holdsUpHurried ? Math.min(limitBytes, openBytes) : limitBytes) / 2);
+        limitBytes = Math.max(STEP_BYTES, limitBytes / 2);
         shrunkNanos = nowNanos;
       }
     } else if (!hasRoom()) {

@@ -1,0 +1,123 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.core.time.Loop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * The writes that one server has in flight at one storage group, and those that wait for room. The
+ * window keeps storage's own queue short, since a write can neither pass others there nor be
+ * refused for certain. Here the senders take turns. From any thread.
+ *
+ * <p>A write needs room to begin, and counts only while it is at storage. So one that waits for a
+ * hot key, a recall or a move holds up no other, and one that waits here has claimed nothing.
+ */
+final class WriteWindow {
+  /** What a write counts for beside its bytes. */
+  private static final int OVERHEAD_BYTES = 768;
+
+  /** So few writes are not the cause of a queue, however slow storage is. */
+  private static final long MIN_BYTES = 32 << 10;
+
+  /** Only a window that is full grows beyond this. */
+  private static final long FIRST_BYTES = 512 << 10;
+
+  private static final long MAX_BYTES = 8 << 20;
+
+  /** The window shrinks while answers take this much longer than twice the base delay. */
+  private static final long TARGET_NANOS = Duration.ofMillis(60).toNanos();
+
+  private static final long MAX_BASE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long IDLE_BYTES = 2 << 10;
+  private static final long CALM_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A write at storage. It is a {@code sample} of the base delay if no flood can be ahead. */
+  record Sent(long bytes, boolean sample) {}
+
+  /** One write's place in the queue. The lowest rank goes first. */
+  record Turn(long rankNanos, long number, long bytes, Loop loop, Runnable begin) {}
+
+  private final NavigableSet<Turn> waiting =
+      new TreeSet<>(
+          ((Comparator<Turn>) (one, other) -> Long.signum(one.rankNanos - other.rankNanos))
+              .thenComparingLong(Turn::number));
+
+  private long limitBytes = FIRST_BYTES;
+  private long openBytes;
+
+  /** What a write takes with no queue. A distant or slow disk is no reason to send fewer. */
+  private long baseNanos;
+
+  private long lastFullNanos;
+  private long lastNumber;
+  private volatile boolean full;
+  private volatile long commits;
+
+  WriteWindow(long nowNanos) {
+    lastFullNanos = nowNanos - CALM_NANOS;
+  }
+
+  /** If not, nobody waits either. */
+  boolean isFull() {
+    return full;
+  }
+
+  /** Counts the writes that storage has committed. */
+  long commits() {
+    return commits;
+  }
+
+  /** Has {@code loop} run {@code begin} once there is room, unless it is withdrawn first. */
+  synchronized Turn await(long rankNanos, long bytes, Loop loop, Runnable begin) {
+    Turn turn = new Turn(rankNanos, ++lastNumber, bytes, loop, begin);
+    waiting.add(turn);
+    count(0);
+    return turn;
+  }
+
+  /** Says whether it was still waiting. */
+  synchronized boolean withdraw(Turn turn) {
+    return waiting.remove(turn);
+  }
+
+  synchronized Sent send(long cost, long nowNanos) {
+    lastFullNanos = full ? nowNanos : lastFullNanos;
+    boolean calm = openBytes <= IDLE_BYTES && nowNanos - lastFullNanos >= CALM_NANOS;
+    Sent sent = new Sent(cost + OVERHEAD_BYTES, calm);
+    count(sent.bytes);
+    return sent;
+  }
+
+  /** The write is no longer at storage, whatever became of it. */
+  synchronized void ended(Sent sent, long tookNanos, boolean committed) {
+    long bytes = sent.bytes;
+    if (committed) {
+      commits++;
+      baseNanos = Math.min(sent.sample ? MAX_BASE_NANOS : baseNanos, tookNanos);
+    }
+    double targetNanos = TARGET_NANOS + 2.0 * baseNanos;
+    if (tookNanos > targetNanos) {
+      long cut = (long) (bytes * Math.min(0.5, 1 - targetNanos / tookNanos));
+      limitBytes = Math.max(MIN_BYTES, Math.min(limitBytes, openBytes) - cut);
+    } else if (full || limitBytes < FIRST_BYTES) {
+      limitBytes = Math.min(MAX_BYTES, limitBytes + (long) (bytes * (1 - tookNanos / targetNanos)));
+    }
+    count(-bytes);
+  }
+
+  /** A turn that is granted counts until its write has begun, and so has mostly been sent. */
+  private synchronized void count(long bytes) {
+    openBytes += bytes;
+    while (openBytes < limitBytes && !waiting.isEmpty()) {
+      Turn turn = waiting.removeFirst();
+      turn.loop.execute(() -> {
+        turn.begin.run();
+        count(-turn.bytes);
+      });
+      openBytes += turn.bytes;
+    }
+    full = openBytes >= limitBytes;
+  }
+}
