@@ -3,6 +3,7 @@ package dev.rangefence.verify.scenario;
 import static dev.rangefence.verify.scenario.Crowd.OVERLOADED;
 import static java.time.Duration.ZERO;
 
+import java.util.concurrent.ThreadLocalRandom;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
@@ -24,12 +25,30 @@ import java.util.stream.Stream;
  * not.
  */
 final class ColdKeys implements Scenario {
-  private static final int VALUE_BYTES = 2000;
-  private static final int READS_PER_SECOND = 1000;
   private static final int TIMES_CAPACITY = 5;
   private static final int KEYS_PER_QUERY = 10;
   private static final Duration RECOVERY = Duration.ofSeconds(10);
   private static final Duration SAMPLE = Duration.ofSeconds(2);
+
+  /** With {@code skewed}, the chance of a key falls with its rank, as by Zipf's law. */
+  private record Keys(String name, int valueBytes, int readsPerSecond, boolean skewed) {
+    Key drawFrom(List<Key> keys) {
+      double draw = ThreadLocalRandom.current().nextDouble();
+      return keys.get((int) (skewed ? Math.pow(keys.size(), draw) - 1 : keys.size() * draw));
+    }
+  }
+
+  private static final List<Keys> KINDS =
+      List.of(
+          new Keys("even", 2000, 1000, false),
+          new Keys("skewed", 2000, 1000, true),
+          new Keys("large", 20_000, 250, false),
+          new Keys("large-skewed", 20_000, 250, true));
+
+  @Override
+  public List<String> episodes() {
+    return KINDS.stream().map(Keys::name).toList();
+  }
 
   @Override
   public String name() {
@@ -55,29 +74,38 @@ final class ColdKeys implements Scenario {
 
   @Override
   public void play(Run run) {
-    if (!run.hasStorageNodes()) {
-      run.expect("the cluster has storage nodes", false, "a database cannot be throttled");
-      return;
+    List<String> chosen = run.settings().episodes();
+    if (chosen.isEmpty()) {
+      play(run, KINDS.getFirst(), "");
     }
+    for (Keys kind : KINDS) {
+      if (chosen.contains(kind.name)) {
+        run.episode(kind.name, () -> play(run, kind, kind.name.replace('-', '_') + "_"));
+      }
+    }
+  }
+
+  /** The names of its figures begin with {@code prefix}. */
+  private static void play(Run run, Keys kind, String prefix) {
     Duration time = run.settings().duration(Duration.ofSeconds(40), Duration.ofSeconds(10));
-    Bytes value = Crowd.noise(run, VALUE_BYTES);
-    List<Key> cold = run.newKeys("cold").limit(3 * READS_PER_SECOND * time.toSeconds()).toList();
+    Bytes value = Crowd.noise(run, kind.valueBytes);
+    List<Key> cold = run.newKeys("cold").limit(3L * kind.readsPerSecond * time.toSeconds()).toList();
     Crowd.store(run, cold, value);
     Episode.blackout(_ -> run.cluster().nodes(Role.CACHE)).play(run, () -> {});
     Episode.recover(run);
     List<Key> warm = run.newKeys("warm").limit(100).toList();
     Crowd.store(run, warm, value);
     Rule throttle =
-        Rule.throttle(Role.STORAGE.label(), Role.CACHE.label(), READS_PER_SECOND * VALUE_BYTES);
-    Episode.onLinks(_ -> List.of(throttle)).play(run, () -> flood(run, time, cold, warm, value));
+        Rule.throttle(Role.STORAGE.label(), Role.CACHE.label(), (long) kind.readsPerSecond * kind.valueBytes);
+    Episode.onLinks(_ -> List.of(throttle)).play(run, () -> flood(run, kind, prefix, time, cold, warm, value));
   }
 
-  private static void flood(Run run, Duration time, List<Key> cold, List<Key> warm, Bytes value) {
+  private static void flood(Run run, Keys kind, String prefix, Duration time, List<Key> cold, List<Key> warm, Bytes value) {
     Action query =
         Crowd.read(
-            () -> Stream.generate(() -> Crowd.anyOf(cold)).limit(KEYS_PER_QUERY).toList(), value);
+            () -> Stream.generate(() -> kind.drawFrom(cold)).limit(KEYS_PER_QUERY).toList(), value);
     List<Key> own = run.newKeys("light").limit(1000).toList();
-    double capacity = (double) READS_PER_SECOND / KEYS_PER_QUERY;
+    double capacity = (double) kind.readsPerSecond / KEYS_PER_QUERY;
     try (Crowd crowd = new Crowd(run, "crowd", 16, 2);
         Crowd light = new Crowd(run, "light", 1, 1)) {
       long entries = -ClusterQueries.entries(run);
@@ -89,7 +117,7 @@ final class ColdKeys implements Scenario {
       Outcomes puts = light.offer(10, ZERO, time, Crowd.put(() -> Crowd.anyOf(own), value));
       Waiting.sleep(time);
       entries += ClusterQueries.entries(run);
-      double keptShare = entries * 1e9 / (run.recorder().nanos() - startNanos) / READS_PER_SECOND;
+      double keptShare = entries * 1e9 / (run.recorder().nanos() - startNanos) / kind.readsPerSecond;
       backupReads += ClusterQueries.total(run, Count.BACKUP_READS);
       crowd.await(crowd.offer(capacity / 4, ZERO, RECOVERY.minus(SAMPLE), query));
       Outcomes afterwards = crowd.await(crowd.offer(capacity / 4, ZERO, SAMPLE, query));
@@ -104,11 +132,11 @@ final class ColdKeys implements Scenario {
       run.expect("no hit fails", light.await(hits).doneOr(), hits.toString());
       run.expect("nor does a light client's write", light.await(puts).doneOr(), puts.toString());
       run.expect("afterwards, every query is answered", afterwards.doneOr(), afterwards.toString());
-      run.figure("capacity_kept_share", keptShare);
-      run.figure("reads_at_backups", backupReads);
-      run.figure("hits_p99_ms", hits.doneMillisAt(99));
-      run.figure("light_writes_p99_ms", puts.doneMillisAt(99));
-      run.figure("queries_afterwards_p99_ms", afterwards.doneMillisAt(99));
+      run.figure(prefix + "capacity_kept_share", keptShare);
+      run.figure(prefix + "reads_at_backups", backupReads);
+      run.figure(prefix + "hits_p99_ms", hits.doneMillisAt(99));
+      run.figure(prefix + "light_writes_p99_ms", puts.doneMillisAt(99));
+      run.figure(prefix + "queries_afterwards_p99_ms", afterwards.doneMillisAt(99));
     }
   }
 }
