@@ -38,7 +38,8 @@ final class QueuedWrite {
     this.refuse = refuse;
     // A write that is at storage when its caller's time ends has an unknown outcome.
     this.endNanos =
-        nowNanos + Math.clamp(write.lastTry() ? leftNanos / 2 : leftNanos, 0, MAX_SILENT_WAIT_NANOS);
+        nowNanos
+            + Math.clamp(write.lastTry() ? leftNanos / 2 : leftNanos, 0, MAX_SILENT_WAIT_NANOS);
     this.turn =
         window.await(
             rankNanos,

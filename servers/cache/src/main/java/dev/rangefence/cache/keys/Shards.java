@@ -1,7 +1,5 @@
 package dev.rangefence.cache.keys;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
@@ -19,7 +17,9 @@ import dev.rangefence.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -51,14 +51,15 @@ public final class Shards {
   private final AnswerFilter leaving = new Leaving();
   private final MemoryBudget lateValues = MemoryBudget.partOfHeap(16);
   private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(32);
-  private final WriteGate writeGate = new WriteGate();
+  private final Map<Integer, WriteWindow> writeWindows = new ConcurrentHashMap<>();
+  private final WriteGate writeGate =
+      new WriteGate(() -> writeWindows.values().stream().anyMatch(WriteWindow::isFull));
 
   public Shards(
       Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
     this.shared = shared;
     this.windows = new ReadWindows(shared.clock());
     ListingMemory listingMemory = new ListingMemory(listingBytes);
-    Map<Integer, WriteWindow> writeWindows = new ConcurrentHashMap<>();
     for (Loop loop : loops) {
       shards.add(
           new Shard(

@@ -1,10 +1,11 @@
 package dev.rangefence.cache.keys;
 
-import dev.rangefence.protocol.Transaction;
 import dev.rangefence.core.internal.FairShare;
+import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ public final class WriteGate {
   /** A reservation counts as at least this, so the memory limit also bounds their number. */
   private static final long LARGE_BYTES = 1 << 20;
 
-  /** Smaller writes get only this much of it, or a large one might never fit. */
+  /** While storage is behind, smaller writes get only this much, or a large one might never fit. */
   private static final long MAX_SMALL_BYTES = 8 << 20;
 
   /** A link with less than this open passes that limit, and so gets to its turn beside a flood. */
@@ -63,6 +64,11 @@ public final class WriteGate {
   }
 
   private final Sender all = new Sender();
+  private final BooleanSupplier storageIsBehind;
+
+  WriteGate(BooleanSupplier storageIsBehind) {
+    this.storageIsBehind = storageIsBehind;
+  }
 
   static long bytesOf(Transaction transaction) {
     return (long) OVERHEAD_BYTES_PER_KEY * transaction.parts() + transaction.bytes();
@@ -109,7 +115,8 @@ public final class WriteGate {
         hasMemoryFor(sender, bytes)
             && (bytes >= LARGE_BYTES
                 || sender.smallBytes <= Math.max(0, LIGHT_BYTES - bytes)
-                || all.smallBytes + bytes <= MAX_SMALL_BYTES);
+                || all.smallBytes + bytes <= MAX_SMALL_BYTES
+                || !storageIsBehind.getAsBoolean());
     if (fits) {
       count(sender, bytes);
     }

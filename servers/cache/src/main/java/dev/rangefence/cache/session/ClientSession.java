@@ -1,8 +1,8 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.cache.keys.LoopDelay;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Futures;
+import dev.rangefence.cache.keys.LoopDelay;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.WriteGate;

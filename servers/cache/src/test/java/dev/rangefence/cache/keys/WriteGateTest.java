@@ -3,16 +3,16 @@ package dev.rangefence.cache.keys;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
-import java.util.List;
 import dev.rangefence.core.internal.Limits;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WriteGateTest {
   private static final int BYTES = 64 << 10;
   private static final long SECOND = 1_000_000_000;
 
-  private final WriteGate gate = new WriteGate();
+  private final WriteGate gate = new WriteGate(() -> true);
   private final WriteGate.Sender heavy = new WriteGate.Sender();
 
   private int flood() {
