@@ -1,5 +1,7 @@
 # A starved machine should cost time, not reads
 
+**Partly outdated:** reads are now [admitted whole](admitting-whole-reads.md), and writers [take turns](turns-for-writers.md).
+
 **Partly not shipped.** What this entry says of commits after 7c8a25b4 describes the tree of 03daedd8, which was never released.
 
 ## The problem

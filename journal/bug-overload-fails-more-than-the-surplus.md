@@ -1,5 +1,7 @@
 # Overload fails more than the surplus
 
+**Partly outdated:** reads are now [admitted whole](admitting-whole-reads.md), and writers [take turns](turns-for-writers.md).
+
 Found by a model that tested flow control. The first two are fixed for replicated storage, and `OverloadTest` shows them. Our one attempt to show the third in the simulation passed, so it has no test.
 
 | How it shows | Cause |

@@ -1,5 +1,7 @@
 # Pacing a surplus
 
+**Partly outdated:** reads are now [admitted whole](admitting-whole-reads.md), and writers [take turns](turns-for-writers.md).
+
 ## The problem
 
 The [first design](where-a-surplus-waits.md) held a surplus back only once a server had refused something. Four things still went wrong.

@@ -1,5 +1,7 @@
 # Where a surplus waits
 
+**Partly outdated:** reads are now [admitted whole](admitting-whole-reads.md), and writers [take turns](turns-for-writers.md).
+
 ## The problem
 
 Every queue had a bound, and a client that met one tried again until its time was up. So under a lasting overload each operation was

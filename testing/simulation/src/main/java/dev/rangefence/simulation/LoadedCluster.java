@@ -1,5 +1,6 @@
 package dev.rangefence.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 
@@ -27,8 +28,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A simulated cluster whose work has prices, so that it can be overloaded. The prices are about a
- * hundred times a real machine's, which keeps the number of events small.
+ * A simulated cluster whose work has prices, so that it can be overloaded. The prices are many
+ * times a real machine's, which keeps the number of events small.
  */
 final class LoadedCluster implements AutoCloseable {
   static final int KEYS_PER_QUERY = 10;
@@ -66,7 +67,7 @@ final class LoadedCluster implements AutoCloseable {
                 shape.servers(),
                 ControllerSettings.defaults().withRanges(8 * shape.servers()).withSharder(false),
                 CacheSettings.defaults().withLoops(shape.loops()).withMemoryBytes(128 << 20)));
-    nodes.raft.withSnapshotEvery(Integer.MAX_VALUE).withMaxDelay(ofNanos(2_000_000));
+    nodes.raft.withSnapshotEvery(Integer.MAX_VALUE).withMaxDelay(ofMillis(2));
     world.runFor(ofSeconds(15));
     Traffic.spreadRanges(nodes);
   }

@@ -4,7 +4,6 @@ import static dev.rangefence.simulation.LoadedCluster.KEYS_PER_QUERY;
 import static java.time.Duration.ofSeconds;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.simulation.Calls.Span;
 import dev.rangefence.testkit.SimProcess;
 import java.util.List;
@@ -77,7 +76,6 @@ enum OverloadTrial {
 
     long startNanos = cluster.world.nowNanos();
     long entries = cluster.entries();
-    trace(cluster, queries, 25);
     queries.offer(times * capacity / KEYS_PER_QUERY, 10);
     writes.offer(10, 10);
     cluster.world.runFor(ofSeconds(5));
@@ -111,7 +109,6 @@ enum OverloadTrial {
     queries.offer(0.7 * queries.capacity(16 * CLIENTS), 22);
     cluster.world.runFor(ofSeconds(2));
     long killNanos = cluster.world.nowNanos();
-    trace(cluster, queries, 22);
     cluster.nodes.caches.subList(0, cluster.shape.servers() / 3).forEach(cluster.nodes::kill);
     cluster.world.runFor(ofSeconds(26));
     return List.of(
@@ -124,7 +121,6 @@ enum OverloadTrial {
     Calls queries = hits(cluster);
     double capacity = queries.capacity(16 * CLIENTS);
     long startNanos = cluster.world.nowNanos();
-    trace(cluster, queries, 24);
     queries.offer(4 * capacity, 12);
     cluster.world.runFor(ofSeconds(12));
     queries.offer(0.6 * capacity, 12);
@@ -140,7 +136,6 @@ enum OverloadTrial {
     cluster.chargeStorage(400_000, 0);
     double capacity = flood.capacity(128);
     long startNanos = cluster.world.nowNanos();
-    trace(cluster, flood, 24);
     flood.offer(5 * capacity, 12);
     polite.offer(capacity / 200, 24);
     cluster.world.runFor(ofSeconds(12));
@@ -160,7 +155,6 @@ enum OverloadTrial {
     queries.offer(0.6 * queries.capacity(16 * CLIENTS), 24);
     cluster.world.runFor(ofSeconds(2));
     long startNanos = cluster.world.nowNanos();
-    trace(cluster, queries, 24);
     cluster.world.processes().forEach(SimProcess::pause);
     cluster.world.runFor(ofSeconds(10));
     cluster.world.processes().forEach(SimProcess::resume);
@@ -185,7 +179,8 @@ enum OverloadTrial {
 
   private static Calls queries(LoadedCluster cluster, String prefix, int keys) {
     return new Calls(
-        cluster.world, cluster.reads(cluster.clients("app", CLIENTS), prefix, keys, KEYS_PER_QUERY));
+        cluster.world,
+        cluster.reads(cluster.clients("app", CLIENTS), prefix, keys, KEYS_PER_QUERY));
   }
 
   private static Figure goodput(Calls calls, long startNanos, double capacity) {
@@ -196,21 +191,5 @@ enum OverloadTrial {
   private static Figure recovery(Calls calls, long startNanos, int endSecond) {
     Span later = new Span(startNanos, endSecond + 10, endSecond + 12);
     return Figure.atMost(NORMAL_MILLIS, "p99 10 s later, ms", calls.p99Millis(later));
-  }
-
-  //TRACE
-  private static void trace(LoadedCluster c, Calls calls, int seconds) {
-    if (!Boolean.getBoolean("trace")) return;
-    long t = c.world.nowNanos();
-    Count[] cs = {Count.READS, Count.HITS, Count.STORAGE_READS, Count.BACKUP_READS, Count.SHED, Count.WRITES, Count.STORAGE_WRITES};
-    long[] was = new long[cs.length];
-    String[] lines = new String[seconds + 1];
-    for (int s = 0; s <= seconds; s++) { int n = s;
-      c.world.after(ofSeconds(s), () -> { String l = "";
-        for (int i = 0; i < cs.length; i++) { long v = c.count(cs[i]); l += " " + cs[i] + "=" + (v - was[i]); was[i] = v; }
-        lines[n] = l; });
-    }
-    c.world.after(ofSeconds(seconds + 3), () -> { for (int s = 1; s <= seconds; s++) { Span p = new Span(t, s - 1, s); if (!Double.isNaN(calls.percentDone(p)))
-      System.out.printf("%2d done %.0f ok %.0f%% p99 %.0f %s%n", s, calls.donePerSecond(p), calls.percentDone(p), calls.p99Millis(p), lines[s]); }});
   }
 }

@@ -97,8 +97,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private final Deque<PendingRequest> writes = new ArrayDeque<>();
   private final Deque<PendingRequest> reads = new ArrayDeque<>();
   private final Deque<PendingRequest> misses = new ArrayDeque<>();
-  private final List<Deque<PendingRequest>> queues =
-      List.of(installs, writes, reads, misses);
+  private final List<Deque<PendingRequest>> queues = List.of(installs, writes, reads, misses);
   private final Map<Long, Attempt> inFlight = new LinkedHashMap<>();
   private long lastAttempt;
   private int readsInFlight;

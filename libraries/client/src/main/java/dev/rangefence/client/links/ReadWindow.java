@@ -134,8 +134,8 @@ public final class ReadWindow {
   }
 
   /**
-   * Takes how many requests and keys have not left, and how long the oldest has waited. So few that they
-   * leave with the next replies are no backlog, however slow the server is.
+   * Takes how many requests and keys have not left, and how long the oldest has waited. So few that
+   * they leave with the next replies are no backlog, however slow the server is.
    */
   void backlogIs(int requests, int keys, long nanos) {
     waitingKeys = keys;

@@ -266,7 +266,8 @@ final class Admission {
   private boolean refusesFirst(Queue<Ticket> queue, long nowNanos) {
     Ticket first = queue.element();
     long waitedNanos = nowNanos - first.sinceNanos;
-    if (!first.isTooLate(nowNanos) && (waitedNanos < BRIEF_NANOS || !overload.isLasting(nowNanos))) {
+    if (!first.isTooLate(nowNanos)
+        && (waitedNanos < BRIEF_NANOS || !overload.isLasting(nowNanos))) {
       return false;
     }
     queue.remove();

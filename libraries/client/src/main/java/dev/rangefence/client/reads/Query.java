@@ -1,16 +1,16 @@
 package dev.rangefence.client.reads;
 
-import dev.rangefence.client.links.Connection;
-import java.util.List;
 import dev.rangefence.client.Delay;
 import dev.rangefence.client.InPlaceRead;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.Lookups;
 import dev.rangefence.client.links.Call;
+import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;

@@ -1,7 +1,5 @@
 package dev.rangefence.client.reads;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.copies.CopyTable;
 import dev.rangefence.client.copies.PageNames;
@@ -17,7 +15,9 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -4,9 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
+import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.operations.Retries;
 import dev.rangefence.core.link.Role;

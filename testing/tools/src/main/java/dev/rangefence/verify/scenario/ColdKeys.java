@@ -3,7 +3,6 @@ package dev.rangefence.verify.scenario;
 import static dev.rangefence.verify.scenario.Crowd.OVERLOADED;
 import static java.time.Duration.ZERO;
 
-import java.util.concurrent.ThreadLocalRandom;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
@@ -16,6 +15,7 @@ import dev.rangefence.verify.scenario.Crowd.Action;
 import dev.rangefence.verify.scenario.Crowd.Outcomes;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
@@ -89,18 +89,28 @@ final class ColdKeys implements Scenario {
   private static void play(Run run, Keys kind, String prefix) {
     Duration time = run.settings().duration(Duration.ofSeconds(40), Duration.ofSeconds(10));
     Bytes value = Crowd.noise(run, kind.valueBytes);
-    List<Key> cold = run.newKeys("cold").limit(3L * kind.readsPerSecond * time.toSeconds()).toList();
+    List<Key> cold =
+        run.newKeys("cold").limit(3L * kind.readsPerSecond * time.toSeconds()).toList();
     Crowd.store(run, cold, value);
     Episode.blackout(_ -> run.cluster().nodes(Role.CACHE)).play(run, () -> {});
     Episode.recover(run);
     List<Key> warm = run.newKeys("warm").limit(100).toList();
     Crowd.store(run, warm, value);
     Rule throttle =
-        Rule.throttle(Role.STORAGE.label(), Role.CACHE.label(), (long) kind.readsPerSecond * kind.valueBytes);
-    Episode.onLinks(_ -> List.of(throttle)).play(run, () -> flood(run, kind, prefix, time, cold, warm, value));
+        Rule.throttle(
+            Role.STORAGE.label(), Role.CACHE.label(), (long) kind.readsPerSecond * kind.valueBytes);
+    Episode.onLinks(_ -> List.of(throttle))
+        .play(run, () -> flood(run, kind, prefix, time, cold, warm, value));
   }
 
-  private static void flood(Run run, Keys kind, String prefix, Duration time, List<Key> cold, List<Key> warm, Bytes value) {
+  private static void flood(
+      Run run,
+      Keys kind,
+      String prefix,
+      Duration time,
+      List<Key> cold,
+      List<Key> warm,
+      Bytes value) {
     Action query =
         Crowd.read(
             () -> Stream.generate(() -> kind.drawFrom(cold)).limit(KEYS_PER_QUERY).toList(), value);
@@ -117,7 +127,8 @@ final class ColdKeys implements Scenario {
       Outcomes puts = light.offer(10, ZERO, time, Crowd.put(() -> Crowd.anyOf(own), value));
       Waiting.sleep(time);
       entries += ClusterQueries.entries(run);
-      double keptShare = entries * 1e9 / (run.recorder().nanos() - startNanos) / kind.readsPerSecond;
+      double keptShare =
+          entries * 1e9 / (run.recorder().nanos() - startNanos) / kind.readsPerSecond;
       backupReads += ClusterQueries.total(run, Count.BACKUP_READS);
       crowd.await(crowd.offer(capacity / 4, ZERO, RECOVERY.minus(SAMPLE), query));
       Outcomes afterwards = crowd.await(crowd.offer(capacity / 4, ZERO, SAMPLE, query));
