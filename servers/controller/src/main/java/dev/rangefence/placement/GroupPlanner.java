@@ -10,6 +10,7 @@ import dev.rangefence.placement.Step.Decide;
 import dev.rangefence.placement.Step.Send;
 import dev.rangefence.store.directory.Order;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -260,8 +261,9 @@ final class GroupPlanner {
   }
 
   private Predicate<String> hasRoomFor(GroupPlan group, double margin) {
+    long bytes = bytesOf(group);
     return node ->
-        reports.hasRoom(node, (long) (margin * (bytesOf(group) + arriving.getOrDefault(node, 0L))));
+        reports.hasRoom(node, (long) (margin * (bytes + arriving.getOrDefault(node, 0L))));
   }
 
   private long bytesOf(GroupPlan group) {
@@ -274,8 +276,9 @@ final class GroupPlanner {
     if (!allUp()) {
       return;
     }
+    Collection<String> emptiest = emptiestOfEachZone();
     for (GroupPlan group : idleGroups()) {
-      if (group.stage() == Stage.ACTIVE && reports.isWhole(group)) {
+      if (group.stage() == Stage.ACTIVE && mayGain(group, emptiest) && reports.isWhole(group)) {
         group.members().stream()
             .sorted(Comparator.comparingInt(this::loadOf).reversed())
             .filter(member -> betterPlace(member, group).isPresent())
@@ -286,14 +289,29 @@ final class GroupPlanner {
     }
   }
 
+  private Collection<String> emptiestOfEachZone() {
+    Map<String, String> emptiest = new TreeMap<>();
+    for (String node : load.keySet()) {
+      emptiest.merge(reports.zoneOf(node), node, (a, b) -> loadOf(b) < loadOf(a) ? b : a);
+    }
+    return emptiest.values();
+  }
+
+  /** Spares a settled cluster the search through all nodes for each replica. */
+  private boolean mayGain(GroupPlan group, Collection<String> emptiest) {
+    return group.members().stream()
+        .anyMatch(member -> emptiest.stream().anyMatch(node -> isBetter(node, member, group)));
+  }
+
   private Optional<String> betterPlace(String member, GroupPlan group) {
-    List<String> members = group.members();
-    return bestFor(members, member, hasRoomFor(group, ROOM_FOR_A_MOVE))
-        .filter(node -> {
-          long now = neighbours(member, members, member);
-          long then = neighbours(node, members, member);
-          return then < now || (then == now && loadOf(node) + 1 < loadOf(member));
-        });
+    return bestFor(group.members(), member, hasRoomFor(group, ROOM_FOR_A_MOVE))
+        .filter(node -> isBetter(node, member, group));
+  }
+
+  private boolean isBetter(String node, String member, GroupPlan group) {
+    long now = neighbours(member, group.members(), member);
+    long then = neighbours(node, group.members(), member);
+    return then < now || (then == now && loadOf(node) + 1 < loadOf(member));
   }
 
   private void forgetNodes() {

@@ -40,23 +40,26 @@ final class NodeReports {
   /** Reports are not simultaneous, so a follower is compared with its leader of this many ago. */
   private static final int REPORTS_KEPT = 4;
 
+  /** Shares that add up to less leave a gap, however they were rounded. */
+  private static final double NEARLY_ALL = 0.999_999;
+
   /** A group's leader, its account of the group, and how far it had applied a moment ago. */
-  record Lead(String node, long earlierIndex, LeaderReport report) {
+  record Lead(String node, long earlierIndex, LeaderReport report, GroupTablets tablets) {
     long bytes() {
-      return owned().stream().mapToLong(TabletInfo::bytes).sum();
+      return tablets.bytes();
     }
 
     List<TabletInfo> owned() {
-      return report.tablets().stream().filter(tablet -> tablet.phase().isOwned()).toList();
+      return tablets.owned();
     }
 
     boolean isMovingTablets() {
-      return report.tablets().stream().anyMatch(tablet -> tablet.phase() != TabletPhase.SERVING);
+      return tablets.isMoving();
     }
   }
 
   private record Heard(
-      List<NodeReport> newestFirst, long atNanos, Map<Integer, Long> emptySinceNanos) {
+      List<NodeReport> newestFirst, long atNanos, Map<Integer, Long> emptySinceNanos, Map<Integer, GroupTablets> led) {
     NodeReport report() {
       return newestFirst.getFirst();
     }
@@ -112,7 +115,26 @@ final class NodeReports {
         new Heard(
             Stream.concat(Stream.of(report), earlier.stream()).limit(REPORTS_KEPT).toList(),
             nowNanos,
-            emptySinceNanos));
+            emptySinceNanos,
+            sumUp(report)));
+  }
+
+  private Map<Integer, GroupTablets> sumUp(NodeReport report) {
+    Map<Integer, GroupTablets> led = new TreeMap<>();
+    for (ReplicaReport replica : report.replicas()) {
+      if (replica.leader() != null) {
+        GroupTablets tablets = ledBy(report.name()).getOrDefault(replica.group(), new GroupTablets());
+        tablets.update(replica.leader().tablets());
+        led.put(replica.group(), tablets);
+      }
+    }
+    return led;
+  }
+
+  /** The groups that the node led by its last report. */
+  Map<Integer, GroupTablets> ledBy(String node) {
+    Heard last = heard.get(node);
+    return last == null ? Map.of() : last.led();
   }
 
   /**
@@ -252,15 +274,14 @@ final class NodeReports {
    * other group can then have any data that matters, however out of date the plan is.
    */
   boolean isAtRest() {
-    IntervalMap<Boolean> served = new IntervalMap<>();
-    for (GroupPlan group : plan.groups.values()) {
-      Lead lead = lead(group);
-      if (lead != null && lead.isMovingTablets()) {
-        return false;
-      } else if (lead != null) {
-        lead.owned().forEach(tablet -> served.put(tablet.route().bounds(), true));
-      }
+    List<Lead> leads =
+        plan.groups.values().stream().flatMap(group -> Stream.ofNullable(lead(group))).toList();
+    if (leads.stream().anyMatch(Lead::isMovingTablets)
+        || leads.stream().mapToDouble(lead -> lead.tablets().share()).sum() < NEARLY_ALL) {
+      return false;
     }
+    IntervalMap<Boolean> served = new IntervalMap<>();
+    leads.forEach(lead -> lead.tablets().routes().forEach(it -> served.put(it.bounds(), true)));
     return served.gaps(Interval.ALL).isEmpty();
   }
 
@@ -293,9 +314,10 @@ final class NodeReports {
       ReplicaReport replica = replica(member, group).orElse(null);
       if (replica != null && replica.leader() != null && replica.term() > term) {
         term = replica.term();
-        NodeReport oldest = requireNonNull(heard.get(member)).newestFirst().getLast();
+        Heard last = requireNonNull(heard.get(member));
+        NodeReport oldest = last.newestFirst().getLast();
         long earlierIndex = replicaIn(oldest, group).orElse(replica).appliedIndex();
-        lead = new Lead(member, earlierIndex, replica.leader());
+        lead = new Lead(member, earlierIndex, replica.leader(), requireNonNull(last.led().get(group)));
       }
     }
     return lead;

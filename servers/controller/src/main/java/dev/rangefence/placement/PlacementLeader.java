@@ -126,21 +126,23 @@ final class PlacementLeader {
     if (known == null || !known.address().equals(report.address())) {
       decide(new Decision.Enrol(report.name(), report.address()));
     }
-    for (NodeReport.ReplicaReport each : report.replicas()) {
-      if (each.leader() != null && plan.groups.containsKey(each.group())) {
-        learn(each.group(), each.leader().tablets());
-      }
-    }
+    reports
+        .ledBy(report.name())
+        .forEach((group, tablets) -> {
+          if (plan.groups.containsKey(group)) {
+            learnRoutes(group, tablets.routes());
+          }
+        });
   }
 
   /** Enters what a group says that it has into the directory. */
   CompletableFuture<Void> learn(int group, List<TabletInfo> tablets) {
-    if (isRebuilding()) {
-      return completedFuture(null);
-    }
-    List<TabletRoute> routes =
-        tablets.stream().filter(t -> t.phase().isOwned()).map(TabletInfo::route).toList();
-    if (routes.equals(learned.get(group))) {
+    return learnRoutes(
+        group, tablets.stream().filter(t -> t.phase().isOwned()).map(TabletInfo::route).toList());
+  }
+
+  private CompletableFuture<Void> learnRoutes(int group, List<TabletRoute> routes) {
+    if (isRebuilding() || routes.equals(learned.get(group))) {
       return completedFuture(null);
     }
     List<TabletRoute> news = routes.stream().filter(plan.directory::isNews).toList();

@@ -49,7 +49,7 @@ final class TabletPlanner {
       if (lead == null || busy.contains(group.id())) {
         continue;
       }
-      Optional<Order> outdated = planner.outdatedCopy(lead);
+      Optional<Order> outdated = planner.outdatedCopy(group, lead);
       if (outdated.isPresent()) {
         planner.steps.add(new Send(group.id(), outdated.get()));
       } else if (lead.isMovingTablets()) {
@@ -58,8 +58,7 @@ final class TabletPlanner {
           ? !lead.owned().isEmpty()
           : reports.isWhole(group)) {
         free.add(
-            new Load(
-                group, lead.owned(), lead.owned().stream().mapToDouble(planner::weight).sum()));
+            new Load(group, lead.owned(), planner.weight(lead.bytes(), lead.tablets().share())));
       }
     }
     planner.pair(free);
@@ -70,19 +69,23 @@ final class TabletPlanner {
    * G15. A group that went back unnoticed by a recovery may claim what another has. The directory's
    * choice has taken the writes since, and moving the other copy would make it win.
    */
-  private Optional<Order> outdatedCopy(Lead lead) {
-    for (TabletInfo tablet : lead.owned()) {
-      TabletRoute own = tablet.route();
+  private Optional<Order> outdatedCopy(GroupPlan group, Lead lead) {
+    for (TabletRoute own : lead.tablets().strays(group.id(), reports.plan.directory)) {
       for (TabletRoute known : reports.plan.directory.routes(own.bounds())) {
         if (known.group() != own.group()
             && known.generation() >= own.generation()
-            && tablet.phase() == TabletPhase.SERVING
+            && isServing(lead, own)
             && isServed(known)) {
           return Optional.of(new Order.Cede(own, known.bounds()));
         }
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean isServing(Lead lead, TabletRoute route) {
+    return lead.owned().stream()
+        .anyMatch(it -> it.route().equals(route) && it.phase() == TabletPhase.SERVING);
   }
 
   private boolean isServed(TabletRoute route) {
@@ -153,7 +156,10 @@ final class TabletPlanner {
   }
 
   private double weight(TabletInfo tablet) {
-    return tablet.bytes()
-        + tablet.route().bounds().share() * SHARE_BYTES * reports.plan.groups.size();
+    return weight(tablet.bytes(), tablet.route().bounds().share());
+  }
+
+  private double weight(long bytes, double share) {
+    return bytes + share * SHARE_BYTES * reports.plan.groups.size();
   }
 }

@@ -16,12 +16,28 @@ public final class Directory {
   private static final int NO_GROUP = -1;
 
   private final IntervalMap<TabletRoute> routes = new IntervalMap<>();
+  private final Map<Integer, Long> losses = new TreeMap<>();
 
   /** Takes {@code route} wherever nothing newer is known, and says whether that was anywhere. */
   public boolean learn(TabletRoute route) {
     List<Interval> outdated = outdatedBy(route);
-    outdated.forEach(part -> routes.put(part, route));
+    for (Interval part : outdated) {
+      noteLosses(part);
+      routes.put(part, route);
+    }
     return !outdated.isEmpty();
+  }
+
+  /** A count that rises whenever a route to {@code group} is replaced. */
+  public long lossesOf(int group) {
+    return losses.getOrDefault(group, 0L);
+  }
+
+  /** Whether all of the route's positions go to its group, at whichever generation. */
+  public boolean agreesWith(TabletRoute route) {
+    return routes.gaps(route.bounds()).isEmpty()
+        && routes.spans(route.bounds()).stream()
+            .allMatch(span -> span.value().group() == route.group());
   }
 
   public boolean isNews(TabletRoute route) {
@@ -80,7 +96,12 @@ public final class Directory {
   }
 
   public void clear() {
+    noteLosses(Interval.ALL);
     routes.clear();
+  }
+
+  private void noteLosses(Interval part) {
+    routes.spans(part).forEach(span -> losses.merge(span.value().group(), 1L, Long::sum));
   }
 
   private static TabletRoute cut(IntervalMap.Span<TabletRoute> span) {
