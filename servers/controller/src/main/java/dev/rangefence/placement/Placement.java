@@ -31,6 +31,7 @@ import dev.rangefence.store.directory.PlacementMessage.NotLeader;
 import dev.rangefence.store.directory.PlacementMessage.Report;
 import dev.rangefence.store.directory.PlacementMessage.Routes;
 import dev.rangefence.store.directory.PlacementMessage.SaveMark;
+import dev.rangefence.store.directory.ReportChanges;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletRoute;
@@ -164,17 +165,25 @@ public final class Placement implements AutoCloseable {
     } else if (request instanceof AskWitnesses question && caller.role() == Role.STORAGE) {
       return leader.witnesses.ask(caller.name(), question);
     } else if (request instanceof Report(NodeReport report)) {
-      return caller.role() == Role.STORAGE && caller.name().equals(report.name())
-          ? duties(leader, report)
-          : completedFuture(
-              new Failed(
-                  StorageAdminException.Kind.REFUSED, "a storage node reports only for itself"));
+      return duties(leader, caller, report);
+    } else if (request instanceof PlacementMessage.ShortReport(ReportChanges changes)) {
+      return leader
+          .reports
+          .lastReport(caller.name())
+          .flatMap(changes::applyTo)
+          .map(report -> duties(leader, caller, report))
+          .orElseGet(() -> completedFuture(new PlacementMessage.ReportAll()));
     }
     return new StorageAdminRequests(leader, adminCalls).answer(caller, request);
   }
 
   /** A deposed leader may not know that a replica is wanted again, so it must delete nothing. */
-  private CompletableFuture<PlacementMessage> duties(PlacementLeader leader, NodeReport report) {
+  private CompletableFuture<PlacementMessage> duties(
+      PlacementLeader leader, Peer caller, NodeReport report) {
+    if (caller.role() != Role.STORAGE || !caller.name().equals(report.name())) {
+      return completedFuture(
+          new Failed(StorageAdminException.Kind.REFUSED, "a storage node reports only for itself"));
+    }
     Optional<Address> rival = leader.reports.rivalOf(report);
     if (rival.isPresent()) {
       return completedFuture(

@@ -1,5 +1,6 @@
 package dev.rangefence.storage;
 
+import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Member;
 import dev.rangefence.storage.group.Group;
@@ -8,6 +9,8 @@ import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.Duties;
 import dev.rangefence.store.directory.PlacementMessage.Report;
+import dev.rangefence.store.directory.PlacementMessage.ShortReport;
+import dev.rangefence.store.directory.ReportChanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +31,9 @@ final class Reporter {
   private static final Duration SILENCE = Duration.ofSeconds(1);
   private static final Duration LONGEST_STAY = Duration.ofSeconds(10);
 
+  /** A controller of release 0.3.2 closes the link at a short report, so it seldom gets one. */
+  private static final int WHOLE_REPORTS_AFTER_NO_ANSWER = 100;
+
   private final Member self;
   private final String zone;
   private final Loop loop;
@@ -36,6 +42,13 @@ final class Reporter {
   private final RequestCounts counts;
   private final CompletableFuture<Void> mayStop = new CompletableFuture<>();
   private long answeredNanos;
+  private long turn;
+  private long wholeUntilTurn;
+  private @Nullable Address wholeFor;
+
+  /** The last report as placement has it, if placement took it. */
+  private @Nullable NodeReport known;
+
   private volatile boolean hadDuties;
   private volatile @Nullable String refusal;
   private volatile boolean stopping;
@@ -82,15 +95,25 @@ final class Reporter {
     List<NodeReport.ReplicaReport> replicas = groups.all().stream().map(Group::report).toList();
     NodeReport report =
         new NodeReport(self.name(), self.address(), zone, stopping, replicas, counts.counters());
+    turn++;
+    Address controller = placement.next();
+    boolean whole = controller.equals(wholeFor) && turn < wholeUntilTurn;
+    Optional<NodeReport> base = Optional.ofNullable(whole ? null : known);
+    Optional<ReportChanges> changes = base.flatMap(it -> ReportChanges.between(it, report, turn));
     placement
-        .call(new Report(report), TIMEOUT)
+        .call(changes.isPresent() ? new ShortReport(changes.get()) : new Report(report), TIMEOUT)
         .whenComplete((reply, _) -> {
           if (closed) {
             return;
           }
           loop.schedule(reply instanceof Duties ? PAUSE : RETRY_PAUSE, this::report);
           boolean needed = loop.clock().nanos() - answeredNanos < SILENCE.toNanos();
-          if (reply instanceof Duties duties) {
+          known = null;
+          if (reply == null && changes.isPresent()) {
+            wholeFor = controller;
+            wholeUntilTurn = turn + WHOLE_REPORTS_AFTER_NO_ANSWER;
+          } else if (reply instanceof Duties duties) {
+            known = changes.flatMap(it -> base.flatMap(it::applyTo)).orElse(report);
             answeredNanos = loop.clock().nanos();
             needed = duties.needed();
             groups.fulfil(duties);

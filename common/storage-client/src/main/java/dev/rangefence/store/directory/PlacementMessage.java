@@ -29,6 +29,14 @@ public sealed interface PlacementMessage {
   @Tag(2)
   record Report(NodeReport report) implements PlacementMessage {}
 
+  /** It is answered as a {@link Report} is, or with {@link ReportAll}. */
+  @Tag(30)
+  record ShortReport(ReportChanges changes) implements PlacementMessage {}
+
+  /** The leader lacks the report that a short one builds on. */
+  @Tag(31)
+  record ReportAll() implements PlacementMessage {}
+
   /**
    * The replicas that the reporting node must hold, and those that it must delete.
    *
