@@ -8,15 +8,28 @@ Placement spread replicas by count alone, so two copies of a group could share a
 
 | Question | Options | Chosen |
 |---|---|---|
-| Where a storage node's zone is kept | In placement's log, or only in the node's reports | The reports. Planners act only on nodes that report, a changed zone needs no command, and the log's format stays. A new leader knows no zone for a silent node, which matters little, since that node is the one being replaced. |
+| Where a storage node's zone is kept | In placement's log, or only in the node's reports | The reports. Planners act only on nodes that report, a changed zone needs no command, and the log's format stays. A new leader knows no zone for a silent node, and has to [guess](#waiting-for-a-zone). |
 | Zones against even load | A weighted score, or zones first | Zones first. With zones of unequal size the nodes of the small one hold more, which an operator can see and mend. A score would now and then give up a zone for balance, and nobody would know until that zone failed. |
-| A zone that stays away | Wait with two copies, or make a third in a zone that has one | Make the third, as for any lost node, and spread again when the zone returns. |
+| A zone that stays away | Wait with two copies, or make a third in a zone that has one | Make the third, [after an hour](#waiting-for-a-zone), and spread again when the zone returns. |
 | Where a cache server's zone is kept | In the leader's memory, or in the lease | The lease, since every client must choose the same backup from the map alone, also with the controllers down. |
 | Controllers | Move them by themselves, or only say so | Only say so. Their addresses are in every node's settings. |
 
 Rendezvous hashing still picks the backup. Servers in the owner's zone draw only negative scores, so they win only if there is no other.
 
 `ZonesTest` grows a cluster from three nodes in one zone to seven in three, kills the first zone, and brings it back.
+
+## Waiting for a zone
+
+At first a zone was given up after five minutes, like one node. At the target's size that copies 6 TB of values, and empties a third of the groups into the others. All of it moves back when the zone returns.
+
+| Patience | For | Against |
+|---|---|---|
+| 15 minutes, as in 03daedd8 | About as long as the peers keep their logs | A longer outage is copied twice, away and back, where a refill in place copies once |
+| An hour (chosen) | We expect most outages of power or network to end sooner | Two copies for an hour, unless an operator drains the nodes |
+| No limit | Never a needless copy | A cluster that nobody watches keeps two copies for good |
+
+The earlier build had a gap. In a third of such outages the leading controller is in the lost zone, and its successor never hears those nodes' zone. It now takes the nodes that it has never heard for one zone, if they are two or more and at least half as many as some zone that it knows.
+A wrong guess only delays a repair. Keeping zones in placement's log would be exact, but controllers of 0.3.2 could not apply that entry.
 
 ## Losing one
 

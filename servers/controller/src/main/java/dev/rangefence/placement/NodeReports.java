@@ -11,7 +11,6 @@ import dev.rangefence.store.directory.NodeReport.LeaderReport;
 import dev.rangefence.store.directory.NodeReport.ReplicaReport;
 import dev.rangefence.store.directory.StorageOverview.NodeState;
 import dev.rangefence.store.directory.TabletInfo;
-import dev.rangefence.store.directory.TabletPhase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,12 +29,17 @@ import org.jspecify.annotations.Nullable;
  * <p>A node is given up only for a silence during which others were heard. So after a long outage
  * of all storage, or of the network to it, the first nodes to return do not take over from the
  * rest.
+ *
+ * <p>Giving up a whole zone copies a third of all data, and copies it back when the zone returns.
+ * So its nodes are waited for much longer, and for the usual time again once the first is back.
  */
 final class NodeReports {
   static final Duration SILENT_AFTER = Duration.ofSeconds(2);
 
   /** Longer than a replica takes to open its files. */
   private static final Duration EMPTY_AFTER = Duration.ofSeconds(15);
+
+  private static final int PATIENCE_FOR_A_ZONE = 12;
 
   /** Reports are not simultaneous, so a follower is compared with its leader of this many ago. */
   private static final int REPORTS_KEPT = 4;
@@ -59,7 +63,10 @@ final class NodeReports {
   }
 
   private record Heard(
-      List<NodeReport> newestFirst, long atNanos, Map<Integer, Long> emptySinceNanos, Map<Integer, GroupTablets> led) {
+      List<NodeReport> newestFirst,
+      long atNanos,
+      Map<Integer, Long> emptySinceNanos,
+      Map<Integer, GroupTablets> led) {
     NodeReport report() {
       return newestFirst.getFirst();
     }
@@ -71,6 +78,8 @@ final class NodeReports {
   private final Map<String, Heard> heard = new TreeMap<>();
   private final Map<String, Long> room = new TreeMap<>();
   private final Set<String> outOfReach = new TreeSet<>();
+  private final SilentZones zones = new SilentZones();
+  private long surveyedNanos;
   private long nowNanos;
   private long anyHeardNanos;
   private long hearingSinceNanos;
@@ -81,6 +90,7 @@ final class NodeReports {
     this.clock = clock;
     this.goneAfter = goneAfter;
     this.nowNanos = clock.nanos();
+    this.surveyedNanos = nowNanos;
     this.anyHeardNanos = nowNanos;
     this.hearingSinceNanos = nowNanos;
   }
@@ -90,6 +100,12 @@ final class NodeReports {
     nowNanos = clock.nanos();
     if (nowNanos - anyHeardNanos >= SILENT_AFTER.toNanos()) {
       hearingSinceNanos = nowNanos;
+    }
+    if (nowNanos - surveyedNanos >= SILENT_AFTER.toNanos() / 4) {
+      surveyedNanos = nowNanos;
+      if (hasHeardForARound()) {
+        zones.survey(this, nowNanos);
+      }
     }
   }
 
@@ -123,7 +139,8 @@ final class NodeReports {
     Map<Integer, GroupTablets> led = new TreeMap<>();
     for (ReplicaReport replica : report.replicas()) {
       if (replica.leader() != null) {
-        GroupTablets tablets = ledBy(report.name()).getOrDefault(replica.group(), new GroupTablets());
+        GroupTablets tablets =
+            ledBy(report.name()).getOrDefault(replica.group(), new GroupTablets());
         tablets.update(replica.leader().tablets());
         led.put(replica.group(), tablets);
       }
@@ -202,7 +219,10 @@ final class NodeReports {
   }
 
   boolean isGone(String node) {
-    return Math.min(silenceNanos(node), nowNanos - hearingSinceNanos) > goneAfter.toNanos();
+    long usualNanos = goneAfter.toNanos();
+    boolean withZone = zones.wasSilentSince(node, nowNanos - usualNanos);
+    return Math.min(silenceNanos(node), nowNanos - hearingSinceNanos)
+        > (withZone ? PATIENCE_FOR_A_ZONE * usualNanos : usualNanos);
   }
 
   NodeState state(String node) {
@@ -317,7 +337,8 @@ final class NodeReports {
         Heard last = requireNonNull(heard.get(member));
         NodeReport oldest = last.newestFirst().getLast();
         long earlierIndex = replicaIn(oldest, group).orElse(replica).appliedIndex();
-        lead = new Lead(member, earlierIndex, replica.leader(), requireNonNull(last.led().get(group)));
+        lead =
+            new Lead(member, earlierIndex, replica.leader(), requireNonNull(last.led().get(group)));
       }
     }
     return lead;

@@ -43,6 +43,8 @@ final class PlannersTest {
   /** What each live node would report. */
   private final Map<String, Map<Integer, ReplicaReport>> nodes = new TreeMap<>();
 
+  private final Map<String, String> zones = new TreeMap<>();
+
   @Test
   void aNewClusterWaitsForItsNodesAndThenCoversEveryPosition() {
     enrol("ab");
@@ -80,6 +82,33 @@ final class PlannersTest {
 
     assertThat(plan.groups.values())
         .allMatch(group -> "c".equals(group.leaving()) && group.members().contains("d"));
+  }
+
+  @Test
+  void aLeaderThatNeverHeardALostZoneWaitsForItAllTheSame() {
+    zones.putAll(Map.of("a", "1", "d", "1", "b", "2", "e", "2", "c", "3", "f", "3"));
+    enrol("abcdef");
+    nodes.keySet().removeAll(names("ad"));
+
+    pass(GONE_AFTER.multipliedBy(11));
+    assertThat(reports.staying()).isEqualTo(names("abcdef"));
+    pass(GONE_AFTER.multipliedBy(2));
+    assertThat(reports.staying()).isEqualTo(names("bcef"));
+  }
+
+  @Test
+  void aNodeThatDoesNotReturnWithItsZoneIsGivenUpAfterTheUsualTime() {
+    zones.putAll(Map.of("a", "1", "d", "1", "b", "2", "c", "3"));
+    enrol("abcd");
+    pass(Duration.ofSeconds(1));
+    nodes.keySet().removeAll(names("ad"));
+    pass(GONE_AFTER.multipliedBy(2));
+
+    enrol("a");
+    pass(GONE_AFTER.minusSeconds(2));
+    assertThat(reports.staying()).isEqualTo(names("abcd"));
+    pass(Duration.ofSeconds(4));
+    assertThat(reports.staying()).isEqualTo(names("abc"));
   }
 
   @Test
@@ -239,7 +268,7 @@ final class PlannersTest {
               new NodeReport(
                   name,
                   addressOf(name),
-                  "",
+                  zones.getOrDefault(name, ""),
                   false,
                   List.copyOf(replicas.values()),
                   StorageCounters.ZERO)));

@@ -31,12 +31,15 @@ final class ZonesTest {
     assertThat(storage.overview().nodes())
         .allMatch(node -> node.replicas() >= 2 && node.replicas() <= 4);
 
+    List<List<String>> before = members();
     nodes.subList(0, 3).forEach(storage::crash);
     storage.world.runFor(Duration.ofSeconds(5));
     for (int i = 0; i < 50; i++) {
       assertThat(storage.write(Key.of("key-" + i), Version.of(token, 1), Bytes.EMPTY))
           .isEqualTo(new WriteResult.Applied());
     }
+    storage.world.runFor(SimStorage.GONE_AFTER.multipliedBy(11));
+    assertThat(members()).isEqualTo(before);
     storage.world.runFor(SimStorage.GONE_AFTER);
     assertEveryGroupSpans(2);
     assertThat(storage.overview().problems(Instant.EPOCH))
@@ -46,6 +49,10 @@ final class ZonesTest {
     nodes.subList(0, 3).forEach(storage::start);
     assertEveryGroupSpans(3);
     assertThat(storage.overview().problems(Instant.EPOCH)).isEmpty();
+  }
+
+  private List<List<String>> members() {
+    return storage.overview().groups().stream().map(StorageOverview.Group::members).toList();
   }
 
   private void assertEveryGroupSpans(int zones) {
