@@ -18,6 +18,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -96,6 +97,9 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
                 new BlockBasedTableConfig()
                     .setBlockCache(blocks)
                     .setCacheIndexAndFilterBlocks(true)
+                    // A whole filter or index takes megabytes, and is soon evicted by another.
+                    .setIndexType(IndexType.kTwoLevelIndexSearch)
+                    .setPartitionFilters(true)
                     .setFilterPolicy(bloom));
     watch(() -> reads.look(WATCH_PAUSE));
     watch(() -> pace.adjust(WATCH_PAUSE, open.stream().anyMatch(RocksEngine::isBehind)));

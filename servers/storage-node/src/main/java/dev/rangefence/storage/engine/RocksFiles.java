@@ -10,6 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Filter;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -46,8 +49,11 @@ final class RocksFiles {
     }
   }
 
+  /** The parts of a filter are checked as the table opens, and only if it is to use them. */
   private static void verifyTable(Path file) throws IOException {
-    try (Options options = new Options();
+    try (Filter bloom = new BloomFilter();
+        Options options =
+            new Options().setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(bloom));
         SstFileReader table = new SstFileReader(options)) {
       table.open(file.toString());
       table.verifyChecksum();

@@ -277,6 +277,32 @@ final class RocksEngineTest {
     }
   }
 
+  /** With a cache that is too small for one table's filter, as it is for those of a large node. */
+  @Test
+  void aReadLoadsOnlyAPartOfATablesFilterAndIndex() throws IOException {
+    try (RocksEngines tight = new RocksEngines(64 << 10, disk);
+        Engine small = tight.open(Files.createDirectory(folder.resolve("small")))) {
+      small.write(
+          IntStream.range(0, 300_000)
+              .<Engine.Edit>mapToObj(
+                  i -> new Engine.Put(ByteBuffer.allocate(4).putInt(i).array(), COUNT))
+              .toList());
+      small.checkpoint(Files.createDirectory(folder.resolve("flushed")));
+      long before = bytesReadByThisThread();
+
+      for (int i = 0; i < 100; i++) {
+        assertThat(small.get(ByteBuffer.allocate(4).putInt(i * 3000).array())).isEqualTo(COUNT);
+      }
+
+      assertThat((bytesReadByThisThread() - before) / 100).isLessThan(100_000);
+    }
+  }
+
+  private static long bytesReadByThisThread() throws IOException {
+    String first = Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst();
+    return Long.parseLong(first.substring("rchar: ".length()));
+  }
+
   @Test
   void backgroundWorkIsHurriedOnceItFallsBehind() {
     RocksEngine rocks = (RocksEngine) engine;
