@@ -92,6 +92,12 @@ public interface Replica<C, R> {
   CompletableFuture<Boolean> add(Member member);
 
   /**
+   * Like {@link #add}, but {@code member} takes over the vote of {@code leaving}, so that the group
+   * can lose both at any moment. A leader treats its own name as {@link #remove} does.
+   */
+  CompletableFuture<Boolean> swap(String leaving, Member member);
+
+  /**
    * Removes a voter or a learner. The result is as for {@link #add}. Asked to remove itself, a
    * leader hands over and returns false, so that its successor is asked.
    */

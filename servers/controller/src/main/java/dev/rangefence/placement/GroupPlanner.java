@@ -1,5 +1,7 @@
 package dev.rangefence.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.core.Interval;
 import dev.rangefence.placement.Decision.EndGroup;
 import dev.rangefence.placement.Decision.Forget;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps as many groups as there are nodes, each with three replicas, in as many zones as possible
  * and otherwise spread evenly. A replica is replaced by adding the new one first, so a group never
- * has fewer copies for placement's sake.
+ * has fewer copies for placement's sake. Within a zone the two swap their vote, or that zone would
+ * have two votes of four for a while.
  */
 final class GroupPlanner {
   private static final int FIRST_TABLETS_PER_GROUP = 8;
@@ -186,7 +189,7 @@ final class GroupPlanner {
         if (!reports.stays(node) || !reports.hasRoom(node, 0)) {
           decide(group.without(node));
         } else if (reports.replica(node, group.id()).isPresent()) {
-          steps.add(new Send(group.id(), new Order.AddReplica(node, plan.addressOf(node))));
+          admit(group, node);
         }
         return true;
       }
@@ -195,6 +198,20 @@ final class GroupPlanner {
       release(group, lead, group.leaving());
     }
     return group.leaving() != null;
+  }
+
+  private void admit(GroupPlan group, String node) {
+    String leaving = group.leaving();
+    String zone = reports.zoneOf(node);
+    boolean swaps = leaving != null && !zone.isEmpty() && zone.equals(reports.zoneOf(leaving));
+    if (swaps && group.members().stream().noneMatch(reports::mayRunFormerRelease)) {
+      steps.add(
+          new Send(
+              group.id(),
+              new Order.SwapReplica(requireNonNull(leaving), node, plan.addressOf(node))));
+    } else if (!swaps || reports.hasHeardForARound()) {
+      steps.add(new Send(group.id(), new Order.AddReplica(node, plan.addressOf(node))));
+    }
   }
 
   private void release(GroupPlan group, Lead lead, String leaving) {

@@ -78,6 +78,7 @@ final class NodeReports {
   private final Map<String, Heard> heard = new TreeMap<>();
   private final Map<String, Long> room = new TreeMap<>();
   private final Set<String> outOfReach = new TreeSet<>();
+  private final Set<String> upgraded = new TreeSet<>();
   private final SilentZones zones = new SilentZones();
   private long surveyedNanos;
   private long nowNanos;
@@ -119,6 +120,9 @@ final class NodeReports {
         isReporting(report.name())
             ? requireNonNull(heard.get(report.name())).newestFirst()
             : List.of();
+    if (earlier.isEmpty()) {
+      upgraded.remove(report.name());
+    }
     Map<Integer, Long> wasEmpty =
         earlier.isEmpty() ? Map.of() : requireNonNull(heard.get(report.name())).emptySinceNanos();
     Map<Integer, Long> emptySinceNanos = new TreeMap<>();
@@ -166,6 +170,15 @@ final class NodeReports {
         .map(NodeReport::address);
   }
 
+  void noteShortReport(String node) {
+    upgraded.add(node);
+  }
+
+  /** Whether the node is up, and has sent no short report, as none of release 0.3.2 does. */
+  boolean mayRunFormerRelease(String node) {
+    return isReporting(node) && !upgraded.contains(node);
+  }
+
   void noteRoom(String node, long bytes) {
     room.put(node, bytes);
     outOfReach.remove(node);
@@ -192,6 +205,7 @@ final class NodeReports {
   void forget(String node) {
     room.remove(node);
     outOfReach.remove(node);
+    upgraded.remove(node);
     heard.remove(node);
   }
 

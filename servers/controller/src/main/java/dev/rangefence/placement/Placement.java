@@ -171,7 +171,10 @@ public final class Placement implements AutoCloseable {
           .reports
           .lastReport(caller.name())
           .flatMap(changes::applyTo)
-          .map(report -> duties(leader, caller, report))
+          .map(report -> {
+            leader.reports.noteShortReport(caller.name());
+            return duties(leader, caller, report);
+          })
           .orElseGet(() -> completedFuture(new PlacementMessage.ReportAll()));
     }
     return new StorageAdminRequests(leader, adminCalls).answer(caller, request);

@@ -6,6 +6,8 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Witnesses.Occasion;
 import dev.rangefence.raft.admission.AddressBook.Contact;
 import dev.rangefence.raft.admission.AddressBook.Presence;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -19,13 +21,15 @@ import java.util.stream.Stream;
  * What one round of reports shows. This is all of admission's counting.
  *
  * <p>The voters are those of the longest log. That log has every entry from before its
- * configuration, and any later entry needed a majority of these voters.
+ * configuration, and any later entry needed a majority of these voters. During a swap that may be
+ * either of two sets of voters, so each count must be enough in both.
  */
 final class RollCall {
   private final Report own;
   private final List<Report> all;
   private final Map<String, Report> byName = new TreeMap<>();
   private final List<String> voters;
+  private final List<List<String>> halves;
   private final List<Report> strangers;
 
   RollCall(Report own, List<Report> answers) {
@@ -35,12 +39,14 @@ final class RollCall {
     all = Stream.concat(Stream.of(own), answers.stream().filter(kin)).toList();
     all.forEach(it -> byName.merge(it.name(), it, (a, b) -> bootOf(a) >= bootOf(b) ? a : b));
     byName.put(own.name(), own);
-    voters =
+    List<String> listed =
         states()
             .filter(state -> !state.voters().isEmpty())
             .max(Comparator.comparing(ReplicaState::last))
             .map(ReplicaState::voters)
             .orElse(List.of());
+    voters = listed.stream().distinct().toList();
+    halves = halvesOf(listed);
   }
 
   /** Whether a replica of another lineage answered. */
@@ -86,25 +92,20 @@ final class RollCall {
 
   /** Whether the admitted voters are a majority, and one of them has the longest log. */
   boolean peersCanElect() {
-    List<ReplicaState> admitted =
-        peers()
-            .filter(it -> voters.contains(it.name()))
-            .map(Report::state)
-            .filter(ReplicaState::admitted)
-            .toList();
-    return 2 * admitted.size() > voters.size()
-        && admitted.stream().anyMatch(it -> it.last().equals(longestLog()));
+    List<Report> admitted =
+        peers().filter(it -> voters.contains(it.name()) && it.state().admitted()).toList();
+    return isMajority(admitted.stream().map(Report::name).toList(), halves)
+        && admitted.stream().anyMatch(it -> it.state().last().equals(longestLog()));
   }
 
   /** Whether {@code leader} and the admitted voters that it hears are a majority. */
   boolean canCommitWithoutThisReplica(Report leader) {
-    List<String> itsVoters = leader.state().voters();
-    long heard =
+    List<String> heard =
         Stream.concat(Stream.of(leader.from()), contactsOf(leader, Presence.ADMITTED))
             .map(Member::name)
-            .filter(name -> itsVoters.contains(name) && !name.equals(own.name()))
-            .count();
-    return 2 * heard > itsVoters.size();
+            .filter(name -> !name.equals(own.name()))
+            .toList();
+    return isMajority(heard, halvesOf(leader.state().voters()));
   }
 
   /** Whether a peer is on its way in without a leader, and has the highest term. */
@@ -175,21 +176,34 @@ final class RollCall {
    * count, since its original could make a majority with the silent ones, unheard by any witness.
    */
   Optional<Occasion> occasion() {
-    int majority = voters.size() / 2 + 1;
-    int answered = voters.size() - silentVoters().size();
-    int intact = votersWhoseDisksAre(DiskState.INTACT).size();
-    if (answered == voters.size()) {
-      intact += votersWhoseDisksAre(DiskState.MOVED).size();
+    List<String> doubtful = new ArrayList<>(voters);
+    doubtful.removeAll(votersWhoseDisksAre(DiskState.INTACT));
+    if (silentVoters().isEmpty()) {
+      doubtful.removeAll(votersWhoseDisksAre(DiskState.MOVED));
     }
-    boolean unanimous =
-        answered == voters.size() && votersWhoseDisksAre(DiskState.BEHIND).isEmpty();
-    if (!isVoter() || answered < majority || !(unanimous || intact + majority > voters.size())) {
+    boolean unanimous = silentVoters().isEmpty() && votersWhoseDisksAre(DiskState.BEHIND).isEmpty();
+    boolean met = halves.stream().noneMatch(half -> isMajority(doubtful, List.of(half)));
+    if (!isVoter() || !isMajority(byName.keySet(), halves) || !(unanimous || met)) {
       return Optional.empty();
     } else if (unanimous && longestLog().equals(LogPosition.START)) {
       return Optional.of(Occasion.FOUNDING);
     }
     return Optional.of(
-        intact == voters.size() && intact > 1 ? Occasion.EVERY_VOTER_ANSWERED : Occasion.UNVOUCHED);
+        doubtful.isEmpty() && voters.size() > 1
+            ? Occasion.EVERY_VOTER_ANSWERED
+            : Occasion.UNVOUCHED);
+  }
+
+  private static List<List<String>> halvesOf(List<String> listed) {
+    int middle = listed.size() / 2;
+    return listed.stream().distinct().count() == listed.size()
+        ? List.of(listed)
+        : List.of(listed.subList(0, middle), listed.subList(middle, listed.size()));
+  }
+
+  private static boolean isMajority(Collection<String> names, List<List<String>> ofEach) {
+    return ofEach.stream()
+        .allMatch(half -> 2 * half.stream().filter(names::contains).count() > half.size());
   }
 
   private DiskState diskOf(Report peer) {

@@ -90,8 +90,15 @@ final class Barriers {
     @Override
     public void run(Status status) {
       boolean confirmed = status.isOk() && getResponse().getSuccess();
+      // Until the swap is committed, the old voters can elect another leader by themselves.
+      boolean tooEarly = confirmed && Swaps.isUnderWay(node);
       loop.execute(() -> {
         if (inFlight.remove(this)) {
+          if (tooEarly) {
+            waiting.addAll(barriers);
+            startRound();
+            return;
+          }
           startRound();
           boolean leads = confirmed && sameTerm.getAsBoolean();
           if (leads) {

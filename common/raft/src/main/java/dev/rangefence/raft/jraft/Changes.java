@@ -84,7 +84,8 @@ final class Changes {
     membership = new Membership(locate(voters.stream()), locate(others));
   }
 
-  CompletableFuture<Boolean> add(Member member) {
+  /** Makes {@code member} a voter, in place of {@code replaced} if there is one. */
+  CompletableFuture<Boolean> add(Member member, @Nullable String replaced) {
     if (learner != null || !node.isLeader(false)) {
       return CompletableFuture.completedFuture(false);
     }
@@ -99,7 +100,7 @@ final class Changes {
     return await(ready, JOIN_PATIENCE)
         .thenCompose(admitted ->
             admitted && !dismissed
-                ? change(voters -> include(voters, peer))
+                ? change(voters -> include(voters, peer, replaced))
                 : CompletableFuture.completedFuture(false))
         .whenComplete((added, failure) -> {
           learner = null;
@@ -176,9 +177,12 @@ final class Changes {
     return names.flatMap(name -> roster.addresses().find(name).stream()).toList();
   }
 
-  private static void include(Configuration voters, PeerId peer) {
+  private static void include(Configuration voters, PeerId peer, @Nullable String replaced) {
     if (!voters.contains(peer)) {
       voters.addPeer(peer);
+      if (replaced != null) {
+        voters.removePeer(Library.peer(replaced));
+      }
     }
   }
 

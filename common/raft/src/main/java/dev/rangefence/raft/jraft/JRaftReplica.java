@@ -102,7 +102,14 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
 
   @Override
   public CompletableFuture<Boolean> add(Member member) {
-    return change(changes -> changes.add(member));
+    return change(changes -> changes.add(member, null));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> swap(String leaving, Member member) {
+    return leaving.equals(group.context().self().name())
+        ? remove(leaving)
+        : change(changes -> changes.add(member, leaving));
   }
 
   @Override

@@ -190,6 +190,7 @@ final class LogAdapter implements LogStorage, ReadAhead.Source {
               .flatMap(List::stream)
               .map(PeerId::getIp)
               .toList();
+      progress.setLogged(storedMembers);
     }
   }
 

@@ -71,7 +71,7 @@ final class NodeView implements LocalReplica {
     return new ReplicaState(
         vitals.term(),
         snapshot.index() >= last.index() ? snapshot : last,
-        Changes.votersOf(node),
+        Swaps.votersOf(node),
         leader == null ? null : leader.getIp(),
         admission.mayFollow(),
         admission.mayStand()

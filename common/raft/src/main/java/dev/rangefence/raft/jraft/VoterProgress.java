@@ -21,6 +21,7 @@ final class VoterProgress {
   private final Map<String, LogPosition> stored = new HashMap<>();
 
   private List<String> voters = List.of();
+  private List<String> logged = List.of();
   private LogPosition watched = LogPosition.START;
   private CompletableFuture<Void> reached = CompletableFuture.completedFuture(null);
 
@@ -31,6 +32,12 @@ final class VoterProgress {
   /** By name, since a voter counts even while its address is unknown. */
   synchronized void setVoters(List<String> names) {
     voters = names;
+    check();
+  }
+
+  /** Those whom the log's last configuration names count too, in both halves of a joint one. */
+  synchronized void setLogged(List<String> names) {
+    logged = names;
     check();
   }
 
@@ -64,7 +71,10 @@ final class VoterProgress {
   }
 
   private void check() {
-    if (!reached.isDone() && !voters.isEmpty() && voters.stream().allMatch(this::hasWatched)) {
+    if (!reached.isDone()
+        && !voters.isEmpty()
+        && voters.stream().allMatch(this::hasWatched)
+        && logged.stream().allMatch(this::hasWatched)) {
       reached.complete(null);
     }
   }

@@ -154,6 +154,14 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public CompletableFuture<Boolean> swap(String leaving, Member member) {
+    return leaving.equals(self.name())
+        ? remove(leaving)
+        : asLeader(() ->
+            membership().hasVoter(member.name()) || (group.add(member) && group.remove(leaving)));
+  }
+
+  @Override
   public CompletableFuture<Boolean> remove(String name) {
     return name.equals(self.name())
         ? handOver().thenApplyAsync(_ -> false, loop)

@@ -34,6 +34,19 @@ class VoterProgressTest {
   }
 
   @Test
+  void aVoterOfTheOldHalfIsAwaitedUntilTheLogNoLongerNamesIt() {
+    progress.setLogged(List.of("a", "b", "c", "a", "b", "d"));
+    progress.storedHere(ENTRY);
+    acknowledge("b");
+    acknowledge("c");
+    assertThat(onEveryVoter).isNotDone();
+
+    progress.setLogged(List.of("a", "b", "c"));
+
+    assertThat(onEveryVoter).isDone();
+  }
+
+  @Test
   void aLongerLogOfAnEarlierTermDoesNotCount() {
     progress.storedHere(new LogPosition(4, 200));
     acknowledge("b");

@@ -53,4 +53,8 @@ public sealed interface Order {
   /** Takes positions that nobody has, on an operator's word (G15). */
   @Tag(11)
   record Adopt(TabletRoute tablet) implements Order {}
+
+  /** Gives the vote of {@code leaving} to {@code node}. Nodes of release 0.3.2 do not know it. */
+  @Tag(12)
+  record SwapReplica(String leaving, String node, Address address) implements Order {}
 }

@@ -292,6 +292,8 @@ public final class Group {
                       Kind.REFUSED, "storage was not started for fault testing"));
       case Order.AddReplica(String node, Address address) ->
           seenThrough(replica().add(new Member(node, address)));
+      case Order.SwapReplica(String leaving, String node, Address address) ->
+          seenThrough(replica().swap(leaving, new Member(node, address)));
       case Order.RemoveReplica(String node) -> seenThrough(replica().remove(node));
       case Order.TransferLead(String node) -> seenThrough(replica().transferLeadership(node));
     };
