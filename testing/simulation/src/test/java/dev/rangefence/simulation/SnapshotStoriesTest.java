@@ -23,6 +23,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.protocol.Request;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -31,6 +32,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -363,6 +365,42 @@ class SnapshotStoriesTest {
       reads.forEach(this::soon);
     }
     assertAllCommitSoon(writes);
+  }
+
+  @Test
+  void aReadPausesItsHotKeysBeforeItsQuietOnes() {
+    List<Request.Pause> pauses = new ArrayList<>();
+    world
+        .wires()
+        .onNext(message -> message instanceof Request.Pause pause && !pauses.add(pause), () -> {});
+    writeHot();
+
+    while (pauses.isEmpty()) {
+      CompletableFuture<?> read = reader.getAllAsync(List.of(Key.of("quiet"), ADA, SECRET));
+      world.runUntil(() -> read.isDone() || !pauses.isEmpty(), SOON);
+    }
+
+    assertThat(pauses.stream().flatMapToLong(pause -> Arrays.stream(pause.positions())))
+        .isSubsetOf(ADA.position(), SECRET.position());
+  }
+
+  @Test
+  void aLargeReadEndsThoughEachRoundMeetsAnotherKeysFirstWrite() {
+    List<Key> keys = IntStream.range(0, 1000).mapToObj(i -> Key.of("many" + i)).toList();
+    keys.forEach(key -> writer.putAsync(key, Bytes.utf8("old")));
+    world.runFor(ofSeconds(5));
+    world.wires().delay("reader", "*", ofMillis(20));
+    world.wires().delay("*", "reader", ofMillis(20));
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      world.after(500_000L * i, () -> writer.putAsync(key, Bytes.utf8("new")));
+    }
+    world.runFor(ofMillis(30));
+
+    CompletableFuture<List<Versioned>> read = reader.getAllAsync(keys);
+    world.runFor(ofMillis(350));
+
+    assertThat(read).isCompleted();
   }
 
   @Test

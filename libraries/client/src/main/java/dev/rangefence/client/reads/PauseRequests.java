@@ -7,7 +7,6 @@ import dev.rangefence.protocol.Request;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +18,11 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class PauseRequests {
   private static final int FIRST_TRY_WITH_PAUSES = 3;
+
+  /** Among many keys, each round may be spoilt by another that had been quiet. */
+  private static final int FIRST_ROUND_THAT_PAUSES_ALL = 5;
+
+  private static final long QUIET_NANOS = 1_000_000_000;
 
   /** A read that has taken this long cannot afford a try that is likely to fail. */
   private static final long SLOW_NANOS = 400_000_000;
@@ -52,16 +56,25 @@ public final class PauseRequests {
     return on && !read.isDone();
   }
 
-  /** On the loop, before these keys are asked for. */
+  /**
+   * On the loop, before this round asks for its keys. It leaves quiet keys out at first, since each
+   * server that is asked costs two messages.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a task.
-  void request(List<Key> keys) {
+  void request(ReadSet set, int round) {
     if (number == 0) {
       number = reads.nextNumber();
       read.whenComplete((result, failure) -> reads.loop().execute(this::resume));
     }
     Map<Connection, Set<Long>> byOwner = new LinkedHashMap<>();
     Map<Connection, Set<Long>> byBackup = new LinkedHashMap<>();
-    for (Key key : keys) {
+    boolean all =
+        round >= FIRST_ROUND_THAT_PAUSES_ALL || reads.clock().nanos() - startNanos > SLOW_NANOS;
+    for (int slot = 0; slot < set.size(); slot++) {
+      if (!all && set.wasQuietFor(slot, QUIET_NANOS)) {
+        continue;
+      }
+      Key key = set.key(slot);
       Connection owner = reads.router().owner(key);
       boolean direct = owner == null || owner.problem() == null;
       Connection server = direct ? owner : reads.router().backup(key);

@@ -13,7 +13,6 @@ import dev.rangefence.core.internal.Payload;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,7 +183,7 @@ public final class Query<T> extends AdmittedRead<T> {
   private void ask() {
     if (pauses != null && pauses.isOn()) {
       // Also the keys that this round leaves alone, which are the ones that changed last.
-      pauses.request(IntStream.range(0, set.size()).mapToObj(set::key).toList());
+      pauses.request(set, round);
     }
     for (int slot = 0; slot < set.size(); slot++) {
       if (isOpen(slot)) {

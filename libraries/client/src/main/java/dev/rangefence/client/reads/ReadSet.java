@@ -354,6 +354,11 @@ public final class ReadSet {
     return spans.review();
   }
 
+  /** Whether the slot's answer is a leased copy, or is known to be older than {@code nanos}. */
+  boolean wasQuietFor(int slot, long nanos) {
+    return isAnswered(slot) && (timed(slot).equals(Timed.HIT) || timed(slot).from() <= -nanos);
+  }
+
   boolean cameInFrameOfHits(int slot) {
     return timed(slot).group() != Spans.ALONE;
   }
