@@ -6,9 +6,11 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.Condition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +109,42 @@ class OverlappingReadsTest extends Story {
 
     letNextAnswerReturn.run();
     assertThat(await(late)).isEqualTo("new");
+  }
+
+  /** Ends a commit that a reader has waited for, with {@code queued} behind it. */
+  private CompletableFuture<CacheMessage> queueBehindASlowCommit(
+      Supplier<CompletableFuture<CacheMessage>> queued) {
+    storage.holdWrites();
+    CompletableFuture<CacheMessage> first = client.put("k", "first");
+    CompletableFuture<CacheMessage> second = queued.get();
+    settle();
+    a.stores().reads.shut();
+    client.get("k");
+    world.runFor(Duration.ofMillis(50));
+    storage.releaseWrites();
+    committed(first);
+    world.runFor(Duration.ofMillis(10));
+    return second;
+  }
+
+  @Test
+  void aKeyWhoseReadersWaitedIsAHitForAWhileBeforeItsQueuedWrite() {
+    CompletableFuture<CacheMessage> second =
+        queueBehindASlowCommit(() -> client.put("k", "second"));
+    long hits = a.cache().count(Count.HITS);
+
+    assertThat(await(client.get("k"))).isEqualTo("first");
+    assertThat(a.cache().count(Count.HITS)).isEqualTo(hits + 1);
+    world.runFor(Duration.ofMillis(25));
+    assertThat(second).isDone();
+    assertThat(stored("k")).isEqualTo("second");
+  }
+
+  @Test
+  void aConditionalWriteDoesNotWaitForThat() {
+    assertThat(queueBehindASlowCommit(() -> client.put("k", "second", new Condition.IfPresent())))
+        .isDone();
+    assertThat(stored("k")).isEqualTo("second");
   }
 
   @Test

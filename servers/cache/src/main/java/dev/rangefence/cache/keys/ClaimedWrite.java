@@ -243,6 +243,12 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     }
   }
 
+  /** Whether an unchecked write of the same keys waits behind this one, with time to spare. */
+  boolean hasPatientFollower() {
+    ClaimedWrite follower = follower();
+    return follower != null && follower.write.nanosToSpare() > 0;
+  }
+
   private @Nullable ClaimedWrite follower() {
     Claims.Claim next = claim.follower();
     return next != null

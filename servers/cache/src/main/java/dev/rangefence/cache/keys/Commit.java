@@ -49,6 +49,9 @@ final class Commit {
     UNKNOWN
   }
 
+  private static final int WAITS_PER_REST = 2;
+  private static final long MAX_REST_NANOS = Duration.ofMillis(25).toNanos();
+
   private final Shard shard;
   private final Tenure tenure;
   private final List<Member> members;
@@ -57,6 +60,7 @@ final class Commit {
   /** One for each of the write's changes, in their order. */
   private final List<KeyState> states = new ArrayList<>();
 
+  private final List<Mark> marks = new ArrayList<>(1);
   private final Backoff backoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(250));
   private boolean doubted;
 
@@ -72,8 +76,9 @@ final class Commit {
     for (Change change : write.changes()) {
       KeyState state = shard.stateOf(change.key(), tenure);
       Bytes value = change.value();
-      state.mark(
-          value == null ? Stored.ABSENT : new Stored(write.version(), value), write.version());
+      marks.add(
+          state.mark(
+              value == null ? Stored.ABSENT : new Stored(write.version(), value), write.version()));
       states.add(state);
     }
     shard.listings().willWrite(tenure, write);
@@ -191,6 +196,31 @@ final class Commit {
   private void end(Outcome outcome) {
     shard.listings().wrote(tenure, write, outcome);
     states.forEach(outcome == Outcome.APPLIED ? KeyState::committed : KeyState::commitFailed);
+    long restNanos = outcome == Outcome.APPLIED ? restNanos() : 0;
+    if (restNanos > 0) {
+      shard.loop().schedule(restNanos, this::release);
+    } else {
+      release();
+    }
+  }
+
+  /**
+   * Keys that are rewritten without a break are never hits, and a snapshot of two of them needs
+   * round after round, each as slow as storage. So they rest for a time that suits their readers'
+   * waits. Only writes that have queued and can commit as one are delayed, so their rate does not
+   * fall, and slow storage gets fewer commits.
+   */
+  private long restNanos() {
+    long waitNanos = 0;
+    for (Mark mark : marks) {
+      waitNanos = Math.max(waitNanos, mark.longestWaitNanos());
+    }
+    return waitNanos > 0 && members.getLast().write().hasPatientFollower()
+        ? Math.min(MAX_REST_NANOS, WAITS_PER_REST * waitNanos)
+        : 0;
+  }
+
+  private void release() {
     members.forEach(member -> member.write().release());
   }
 }

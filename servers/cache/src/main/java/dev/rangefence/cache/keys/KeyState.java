@@ -129,7 +129,7 @@ final class KeyState {
   }
 
   /** Call it before a write of the key is sent (C4), with what that would store. */
-  void mark(Stored next, Version version) {
+  Mark mark(Stored next, Version version) {
     Invariant.check(mark == null, "a key has one commit out at a time");
     shard.keySetLoader().willWrite(key);
     shard.hints().willWrite(key);
@@ -146,6 +146,7 @@ final class KeyState {
       fill.overlap();
       fill = null;
     }
+    return mark;
   }
 
   void committed() {

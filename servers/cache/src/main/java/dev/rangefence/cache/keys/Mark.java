@@ -46,6 +46,7 @@ final class Mark {
 
   private boolean nextSeen;
   private long nextSeenNanos;
+  private long longestWaitNanos;
 
   /** Takes the key's entry, if it has one, before that is dropped. */
   Mark(Shard shard, KeyState state, @Nullable Entry entry, Stored next, Version version) {
@@ -106,6 +107,11 @@ final class Mark {
     return takeReaders(questions.size());
   }
 
+  /** The longest that a reader has had to wait for storage. */
+  long longestWaitNanos() {
+    return longestWaitNanos;
+  }
+
   private void forgetPrevious() {
     if (previous != null && previous.value() != null) {
       shard.overlaps().release(previous.value().length());
@@ -117,6 +123,9 @@ final class Mark {
     List<Question> ended = questions.subList(0, oldestQuestions);
     List<Reader> readers = new ArrayList<>();
     ended.forEach(question -> readers.addAll(question.readers));
+    if (!ended.isEmpty()) {
+      longestWaitNanos = Math.max(longestWaitNanos, state.nowNanos() - ended.getFirst().sinceNanos);
+    }
     ended.clear();
     return readers;
   }
@@ -129,6 +138,7 @@ final class Mark {
   /** One question to storage. Its answer also serves the readers of the earlier ones. */
   private final class Question implements VersionChecks.Check, StorageRead {
     private final List<Reader> readers = new ArrayList<>(2);
+    private final long sinceNanos = state.nowNanos();
     private boolean asked;
     private boolean sent;
 
