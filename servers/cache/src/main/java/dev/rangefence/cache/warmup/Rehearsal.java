@@ -19,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs two small cache servers inside this process for a few seconds, on its own threads and
- * through its own port, with reads, writes and moves between them (M3). They are the classes that
- * will serve, but they share no data with the cluster, and they are thrown away.
+ * through its own port, with reads, spells of writes, and moves between them (M3). They are the
+ * classes that will serve, but they share no data with the cluster, and they are thrown away.
  */
 public final class Rehearsal {
   private static final Logger LOG = System.getLogger(Rehearsal.class.getName());
@@ -28,7 +28,7 @@ public final class Rehearsal {
   private static final long MEMORY_BYTES = 16 << 20;
   private static final List<Address> SERVERS =
       List.of(new Address("rehearsal-1", 1), new Address("rehearsal-2", 1));
-  private static final int CLIENTS_PER_SERVER = 2;
+  private static final int CLIENTS_PER_SERVER = 4;
 
   private final PrivateLinks links;
   private final ScriptedController controller = new ScriptedController();

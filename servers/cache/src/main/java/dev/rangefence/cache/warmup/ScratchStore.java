@@ -18,15 +18,19 @@ import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A rehearsal's storage: a map in memory, with no fencing, since nobody relies on its answers. */
 final class ScratchStore implements Store {
+  private static final Duration HALF_A_COMMIT = Duration.ofNanos(100_000);
+
   private final Loop loop;
   private final Map<Key, Stored> records;
   private final Map<Interval, Token> guards;
@@ -58,15 +62,21 @@ final class ScratchStore implements Store {
             .toList());
   }
 
+  /** It takes a while, so that readers find both what it replaces and what it stores. */
   @Override
   public CompletableFuture<WriteResult> write(Write write) {
+    Executor soon = task -> loop.schedule(HALF_A_COMMIT, task);
+    return CompletableFuture.runAsync(() -> apply(write), soon)
+        .thenApplyAsync(_ -> new WriteResult.Applied(), soon);
+  }
+
+  private void apply(Write write) {
     for (Change change : write.changes()) {
       Version version = write.version();
       records.compute(
           change.key(),
           (_, _) -> change.value() == null ? null : new Stored(version, change.value()));
     }
-    return later(new WriteResult.Applied());
   }
 
   @Override
