@@ -1,39 +1,43 @@
 # A check through nested groups
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
-
-Evidence: `bench groups` on an idle machine of 8 cores, once at three sizes and once more at 25 groups.
+Evidence: `bench groups`, with the client, nine nodes and PostgreSQL 15 on 8 cores of a shared machine, over loopback. Three runs of 3 s, with no wrong answer.
 
 ## The problem
 
-Written as the manual advised, a check over 25 nested groups took 6.9 ms, against 0.03 ms with each set in one value and 0.18 ms in SQL.
-The aim was a hot check within twice the one-value form, and three times as fast as SQL. Leased listings and `listAll` are the client's half of that. This is the application's half.
+Written as the manual advised, a hot check took 1.0 to 10 ms and a partly cold one 3.5 to 4.7, against 0.1 to 0.25 ms in SQL. Those figures are a prototype's, on three cores.
+The aims were a hot p50 under a fifth of SQL's, a hot p99 under SQL's, twice the checks for each core over the whole population, and one round trip for each level when cold.
+[Leased listings](leased-listings.md) are the client's half of that. This is the application's half.
 
-## The baseline
+## The form
 
-The one-value form reads through a `Decoder`, so it parses nothing. That makes it about twice as fast as the form that set the aim, and the aim harder.
-The SQL query is prepared, with a generic plan, on one connection.
+| Choice | Why |
+|---|---|
+| One `listAll` for each level, with the names resolved beside them | Four round trips, where the prototype took about 18. A held story counts them |
+| List the grants of the table, its namespace and its catalog | The prototype asked for 36 pairs of object and group. There are 50 million such pairs and 50,000 listings, so only those can be copied |
+| Read the table's properties beside its grants | It saves a step, and wastes a read when the check denies |
+| No expiry on grants, here or in SQL | The prototype had it. In the value it would cost a further step |
 
-## Steps
+The SQL query is prepared, with a generic plan and no JIT, on a connection for each caller.
 
-| Form of the example | Hot, 25 groups, µs | One value | Remark |
-|---|---|---|---|
-| One `listAll` for each level, then one grant key for each group | 81 | 16 | Short runs with little warm-up, so the ratio overstates it |
-| The table's first 100 grants in one listing, and no regular expression on names that were read back | 18.5 and 20.4 | 13.2 and 13.0 | SQL took 178 and 163 |
+## Figures
 
-The two changes, and the benchmark's fixes below, were not timed apart. Asking by group doubles the keys of a check, and each needs a name built and hashed.
-It remains for tables with over 100 grants, where a listing would cost more than it saves. That path is tested, and not timed.
+| | Hot p50, µs | Hot p99, µs | Everybody: p50, µs | Everybody: for each core-second |
+|---|---|---|---|---|
+| Rangefence | 12, 16, 15 | 24, 28, 23 | 16, 16, 16 | 51,800, 54,700, 53,700 |
+| SQL | 169, 168, 171 | 378, 420, 463 | 111, 114, 108 | 8,860, 8,440, 8,870 |
+| No copies | 1,112, 1,055, 843 | 3,623, 3,391, 1,482 | 1,562, 1,558, 1,793 | 1,056, 1,049, 885 |
 
-What is left is spread thinly. In a profile, building prefixes, naming pages, unpacking them, the snapshot's table of slots and the lookups of copies each took 6 to 12%.
+A check reads about 19 keys and pages in nine steps. Its profile is flat: a fifth goes to finding the copies, a tenth to building keys, and about as much to the steps' futures.
+Nineteen lookups of two cache misses each would take about 4 µs.
 
-On a shared machine whose cores never slept, SQL took only 72 µs, and the hot check 29. So the lead over SQL depends on what a wake-up costs: 8 to 10 times here, and 2.5 there.
+## Wrong guesses
 
-## A wrong guess
+The whole population first lost to SQL, at 2,500 to 2,900 against 6,400 to 7,900. We suspected a short warm-up, and leases that lapse between runs.
+It was [the sharder](bug-the-sharder-chases-its-own-moves.md), in two ways. With the first mended, six runs gave 1,500 to 21,400.
 
-The first hot runs had a p99 of 12 ms, and we suspected leases that lapse between runs. The client's counts showed nothing sent.
-A flight recording showed the benchmark's own JVM: ZGC grew the heap from 32 MB to 2 GB, and each new page took 1 to 2 ms on that virtual machine. The command now sets a soft limit on its heap.
+Commit 03daedd8 had a benchmark of one user, whose figures were near these. It could not have shown that.
 
 ## What is weak
 
-A cold check takes levels plus three round trips: the table's id, the user's groups, each level, and the grants. The first two could overlap, and so could the last.
-It took 3.5 to 4.7 ms at every size, twice the one-value form or more, and 10 to 27 times the SQL query. We did not trace why a step of listings costs more than a step of keys.
+A check with no copies costs eight times the CPU of the SQL query, and takes five to seven times as long. A client needs about 400,000 checks to lease all 161,000 keys and pages of this realm.
+So the lead is that of a busy, long-lived client. The benchmark makes no moves, and ends before a written range gets its next guard.
