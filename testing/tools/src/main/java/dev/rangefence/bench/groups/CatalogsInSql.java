@@ -35,7 +35,7 @@ final class CatalogsInSql implements Catalogs, AutoCloseable {
   /**
    * The sum keeps the planner from looking up each pair of securable and group, which is slower.
    */
-  private static final String LOAD =
+  static final String LOAD =
       """
       with recursive me(id) as (select ?::int union select parent from me join members on member = id)
       select t.properties
@@ -73,6 +73,10 @@ final class CatalogsInSql implements Catalogs, AutoCloseable {
     for (int caller = 0; caller < callers; caller++) {
       loads.add(DriverManager.getConnection(server.url()).prepareStatement(LOAD));
     }
+  }
+
+  String url() {
+    return server.url();
   }
 
   void fill(Realm realm) throws IOException, SQLException {

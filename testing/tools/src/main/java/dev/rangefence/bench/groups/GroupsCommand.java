@@ -24,6 +24,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -96,6 +98,13 @@ public final class GroupsCommand implements Callable<Integer> {
       description = "How long the client with copies checks any user against any table at first.")
   Duration warmUp = Duration.ZERO;
 
+  @Option(
+      names = "--python",
+      paramLabel = "PROGRAM",
+      description = "Time the hot check from this Python too. It needs rangefence and psycopg2.")
+  @Nullable
+  String python;
+
   @Option(names = "--json", description = "Print JSON instead of the table.")
   boolean json;
 
@@ -108,10 +117,11 @@ public final class GroupsCommand implements Callable<Integer> {
     require(tables >= 1 && tables <= MAX_TABLES, "--tables must be from 1 to 130,000");
     require(callers >= 1 && callers <= MAX_CALLERS, "--callers must be from 1 to 64");
     require(runs >= 1 && copyMib >= 0, "--runs must be at least 1, and --copy-mib at least 0");
+    require(python == null || LocalPostgres.available(), "--python needs PostgreSQL");
     Realm realm = new Realm(users, tables, ThreadLocalRandom.current().nextLong());
     List<Row> rows = new ArrayList<>();
     try (LocalCluster cluster =
-            LocalCluster.temporary(ClusterSpec.defaults().withCount(Role.GATEWAY, 0));
+            LocalCluster.temporary(ClusterSpec.defaults().withCount(Role.GATEWAY, python == null ? 0 : 1));
         RangefenceClient copying =
             cluster.clientBuilder().copyMemoryBytes((long) copyMib << 20).build();
         RangefenceClient bare = cluster.clientBuilder().copies(Copies.NONE).build();
@@ -140,6 +150,10 @@ public final class GroupsCommand implements Callable<Integer> {
         progress().println("measuring " + part);
         rows.addAll(measure(part, realm, systems));
       }
+      if (python != null && sql != null) {
+        progress().println("measuring from Python");
+        rows.addAll(fromPython(cluster, sql, realm).run(python));
+      }
       // Last, since the sharder answers this load with moves, which end the other client's leases.
       for (Part part : parts) {
         rows.addAll(measure(part, realm, Map.of("no copies", new CatalogsAsKeys(bare, pids))));
@@ -147,6 +161,18 @@ public final class GroupsCommand implements Callable<Integer> {
     }
     print(rows);
     return rows.stream().anyMatch(row -> row.wrongAnswers() > 0) ? 1 : 0;
+  }
+
+  private FromPython fromPython(LocalCluster cluster, CatalogsInSql sql, Realm realm) {
+    return FromPython.of(
+        cluster.nodes(Role.GATEWAY).getFirst().address(),
+        sql,
+        IntStream.range(0, HOT_TABLES)
+            .mapToObj(i -> realm.question(i % Math.min(users, HOT_USERS), i % tables))
+            .toList(),
+        IntStream.rangeClosed(0, runs)
+            .mapToObj(run -> (run == 0 ? warmUp : duration).toMillis() / 1e3)
+            .toList());
   }
 
   /** Each system's first run only warms it up. */
