@@ -1,5 +1,6 @@
 """What there is to run, and under which conditions."""
 
+import os
 import re
 import shlex
 import subprocess
@@ -30,6 +31,9 @@ MODEL_TEST = "dev.rangefence.acceptance.ModelTest"
 # What fills every core yields to the other unit tests, of which some have real threads and sockets.
 LAST = ["nice", "-n", "19"]
 
+# One with the packages that .ci/run lists. The jobs for the clients and the chart need it.
+PYTHON = os.environ.get("PYTHON", "PYTHON-is-not-set")
+
 MAVEN = "mvn --batch-mode --no-transfer-progress -T1C -DskipTests"
 
 
@@ -56,7 +60,7 @@ def linter(language: str, needs: str, script: str) -> Job:
 
 
 FILES = "git ls-files -z --cached --others --exclude-standard"
-CHART_TESTS = "pytest -p no:cacheprovider --tb=short deploy/test -k"
+CHART_TESTS = f"{shlex.quote(PYTHON)} -m pytest -p no:cacheprovider --tb=short deploy/test -k"
 
 BESIDE_THE_BUILD = [
     # Error Prone is a part of the compiler, so it builds a copy, and no test waits for it.
@@ -71,9 +75,13 @@ BESIDE_THE_BUILD = [
     ),
     linter("shell", "shellcheck", r"git grep -lE '^#!.*\b(ba)?sh\b' | xargs shellcheck -x"),
     linter("python", "ruff", "ruff check --no-cache && ruff format --no-cache --diff"),
-    linter("python-types", "mypy", "cd libraries/python && mypy --cache-dir=/dev/null"),
+    linter(
+        "python-types",
+        PYTHON,
+        f"cd libraries/python && {shlex.quote(PYTHON)} -m mypy --cache-dir=/dev/null",
+    ),
     linter("javascript", "biome", f"{FILES} '*.[jt]s' | xargs -0 biome lint --error-on-warnings"),
-    linter("chart", "helm", f"helm lint --strict deploy/chart && {CHART_TESTS} Rendering"),
+    linter("chart", PYTHON, f"helm lint --strict deploy/chart && {CHART_TESTS} Rendering"),
     linter("c", "cc", f"{FILES} '*.c' | xargs -0 cc -fsyntax-only -Wall -Wextra -Werror"),
     Job("models", [*LAST, "model/check"], needs="spin"),
     Job("runner", ["python3", "-B", "-m", "unittest", "suite.test_runner"]),
@@ -82,7 +90,7 @@ BESIDE_THE_BUILD = [
 AUDIT = Job("audit", ["audit/run", "replicated", "--short"], cores=8)
 
 # Building the Node package checks its types.
-CLIENTS = Job("clients", ["libraries/test-clients"], cores=4, needs="pyproject-build")
+CLIENTS = Job("clients", ["libraries/test-clients"], cores=4, needs=PYTHON)
 
 
 @dataclass
@@ -136,7 +144,7 @@ def charts(build_last_release: str) -> list[Job]:
         "postgres": f"{CHART_TESTS} roll_on_postgres",
         "upgrade": f"LAST_RELEASE=$({build_last_release}) {CHART_TESTS} test_upgrade",
     }
-    return [Job(f"chart/{name}", shell(it), cores=4, needs="helm") for name, it in scripts.items()]
+    return [Job(f"chart/{name}", shell(it), cores=4, needs=PYTHON) for name, it in scripts.items()]
 
 
 def junit(
