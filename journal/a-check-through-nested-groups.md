@@ -30,6 +30,16 @@ The SQL query is prepared, with a generic plan and no JIT, on a connection for e
 A check reads about 19 keys and pages in nine steps. Its profile is flat: a fifth goes to finding the copies, a tenth to building keys, and about as much to the steps' futures.
 Nineteen lookups of two cache misses each would take about 4 µs.
 
+A later sitting had 100,000 tables and only 64 MiB for copies, a warm-up of 40 s and runs of 2 s:
+
+| | Hot p50, µs | Everybody: for each core-second | All 100,000 tables in one snapshot: p50, ms |
+|---|---|---|---|
+| Rangefence | 149, 14, 15 | 3,160, 2,200, 4,120 | 188, 194, 188 |
+| SQL | 170, 154, 162 | 8,300, 7,980, 8,230 | 170, 157, 132 |
+| No copies | 1,426, 1,540, 1,350 | 593, 677, 871 | 174, 676, 84 |
+
+We did not trace the first hot run. The table of copies was full by then, so the hot set probably had yet to push others out.
+
 ## Wrong guesses
 
 The whole population first lost to SQL, at 2,500 to 2,900 against 6,400 to 7,900. We suspected a short warm-up, and leases that lapse between runs.

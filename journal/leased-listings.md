@@ -43,6 +43,7 @@ The price is a second round trip where they are not leased. A check needs only t
 | **A new message around a read** | A level of a check is one request to each server, with its keys. The server treats a page as a miss, and answers as for a key |
 
 A server of 0.3.2 refuses the new message. The client then asks that connection in the old way, a page at a time and with no lease, at the price of one round trip.
+At first those requests went through the read window. They get no receipt, so two that waited for storage held up the link, and `verify upgrade` lost 24 keys to a server that was "far behind". They now pass the window, and that seed passes.
 The server shares one value among the late readers of a key. It must not do so for pages: equal pages can have different ages.
 
 ## At the owner: how a write finds the leases
