@@ -6,7 +6,7 @@ An `OutOfMemoryError` dropped the rest of one read's frames. The handler logged 
 The server outwaited the lease and forgot it, and its next reply renewed all the link's leases.
 
 There are two fixes, and either is enough:
-- `FramedHandler` sets a flag before it allocates anything, and delivers nothing after it. Each later use of the link tries again to end it.
+- `Ending` sets a flag before it allocates anything, and delivers nothing after it. Each later use of the link tries again to end it.
 - Replies and recalls say how many recalls came before them (R6). A client that has handled fewer closes the link.
 
 | Option for the second | Verdict |

@@ -1,5 +1,7 @@
 # A passing fault in the application breaks the client for good
 
+Partly outdated: open links have since [left Netty's pipeline](a-thin-transport.md), and `FramedHandler`, `NettyLink` and `HotBuffer` are gone.
+
 Found by models that tested the client and linked mode inside an application.
 
 | How it showed | Cause | Fix |

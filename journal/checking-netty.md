@@ -1,5 +1,7 @@
 # What the transport assumes of Netty
 
+Partly outdated: open links have since [left Netty's pipeline](a-thin-transport.md), and `FramedHandler`, `NettyLink` and `HotBuffer` are gone.
+
 We ship 4.2.21, and the client also runs on 4.1. We read the source jars of 4.1.127, and of 4.2.21's `netty-transport`. For the other modules of 4.2
 no source jar was to be had, so we read the 4.2 branch just before 4.2.8. Findings come from reading unless they say otherwise.
 

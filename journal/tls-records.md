@@ -1,6 +1,6 @@
 # TLS records through the loop's own buffers
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released. [A thin transport](a-thin-transport.md) has since taken its place.
 
 Evidence: `TlsRecordsTest`, and the paired timings below.
 

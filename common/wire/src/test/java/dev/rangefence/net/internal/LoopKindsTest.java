@@ -12,6 +12,7 @@ import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Echoes.Echo;
@@ -71,6 +72,25 @@ class LoopKindsTest {
     talk(1);
 
     assertThat(readers).hasSize(1);
+  }
+
+  /** The test's thread plays a spare one. */
+  @Test
+  void aTimerThatAlreadyWaitsForTheLockCanStillBeCancelled() {
+    Thread own = CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
+    CompletableFuture<Void> rang = new CompletableFuture<>();
+
+    loop.crew()
+        .runInside(() -> {
+          Timer timer = loop.schedule(0, () -> rang.complete(null));
+          while (own.getState() != Thread.State.BLOCKED) {
+            Thread.onSpinWait();
+          }
+          timer.cancel();
+        });
+
+    CompletableFuture.runAsync(() -> {}, loop).join();
+    assertThat(rang).isNotDone();
   }
 
   /** As on Netty 4.1, or without epoll. */
