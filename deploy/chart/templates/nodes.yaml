@@ -27,7 +27,7 @@ spec:
     spec:
       {{- include "rangefence.pod" $ | nindent 6 }}
       {{- with $own.pod }}{{ toYaml . | nindent 6 }}{{ end }}
-      terminationGracePeriodSeconds: 45 # A node drains for up to 30 s.
+      terminationGracePeriodSeconds: 330 # A cache server drains for up to 300 s.
       topologySpreadConstraints:
         {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
         - topologyKey: {{ . }}

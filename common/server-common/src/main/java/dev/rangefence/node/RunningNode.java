@@ -10,6 +10,11 @@ public interface RunningNode extends AutoCloseable {
    */
   CompletableFuture<?> drain();
 
+  /** A count that rises while a drain moves data, for which the caller then waits longer. */
+  default long drainProgress() {
+    return 0;
+  }
+
   /** Stops, and returns once files and ports are released. */
   @Override
   void close();

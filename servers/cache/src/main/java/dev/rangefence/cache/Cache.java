@@ -114,7 +114,7 @@ public final class Cache {
         link ->
             new ClientSession(link, network, cache.shared, cache.shards, cache.watchers, stats));
     server.serve(CacheMessage.REHEARSAL, loops, StandIn::new);
-    server.serve(HandoverMessage.PROTOCOL, List.of(cache.firstLoop), cache.donor::accept);
+    server.serve(HandoverMessage.PROTOCOL, loops, cache.donor::accept);
     ownership.start(cache.new Changes());
     return cache;
   }
@@ -150,8 +150,14 @@ public final class Cache {
         shared.writeLatencies().recent());
   }
 
+  /** Rises for as long as other servers are still copying from this one. */
+  public long pagesHandedOver() {
+    return donor.pagesSent();
+  }
+
   /** Hands over every range, and completes when the new owners have copied what they want. */
   public CompletableFuture<Void> leave() {
+    donor.keepAll();
     CompletableFuture<Void> left = new CompletableFuture<>();
     Futures.whenDone(
         shared.ownership().leave(),

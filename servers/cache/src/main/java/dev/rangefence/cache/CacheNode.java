@@ -142,6 +142,11 @@ public final class CacheNode implements RunningNode {
   }
 
   @Override
+  public long drainProgress() {
+    return cache().pagesHandedOver();
+  }
+
+  @Override
   public void close() {
     CompletableFuture<Void> closed = member.close();
     if (Waits.await(closed, SECONDS.toNanos(CLOSE_SECONDS), leaseLoop.clock())) {

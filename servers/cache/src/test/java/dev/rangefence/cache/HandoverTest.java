@@ -192,6 +192,18 @@ final class HandoverTest extends Story {
   }
 
   @Test
+  void aStoppingServerKeepsARangeWhoseCopyWaitsLongForItsTurn() {
+    fill(100);
+    await(a.cache().leave());
+    move(a, b);
+    world.runFor(Duration.ofSeconds(40));
+
+    await(startCopy(Interval.ALL, a, b));
+
+    assertThat(b.cache().stats().entries()).isEqualTo(100);
+  }
+
+  @Test
   void aMoveThatWaitsForItsCopyFindsEveryEntryThere() {
     fill(600);
 

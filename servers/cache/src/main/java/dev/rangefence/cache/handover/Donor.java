@@ -18,12 +18,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Gives a range's next owner whatever is cached for it, before the move or after, and then says
  * what has changed behind the copy (M1). Pages need neither lease nor tenure, because the receiver
- * takes them for hints (L9). On one loop, but for the methods that say otherwise.
+ * takes them for hints (L9). Pages are sent on the loop of their link. The rest is on one loop, but
+ * for the methods that say otherwise.
  */
 public final class Donor {
   /** A page keeps the hits behind it waiting for some tens of microseconds. */
@@ -40,7 +42,7 @@ public final class Donor {
   private static final class Copy {
     final Interval interval;
     final WriteLog log;
-    boolean fetchedLately;
+    volatile boolean fetchedLately;
 
     Copy(Interval interval, WriteLog log) {
       this.interval = interval;
@@ -51,9 +53,10 @@ public final class Donor {
   private final Shared shared;
   private final Shards shards;
   private final Loop loop;
-  private final Map<Long, Copy> copies = new HashMap<>();
+  private final Map<Long, Copy> copies = new ConcurrentHashMap<>();
   private final Map<Claim, List<Tenure.Run>> released = new HashMap<>();
   private final AtomicLong pagesSent = new AtomicLong();
+  private volatile boolean keepsAll;
 
   public Donor(Shared shared, Shards shards, Loop loop) {
     this.shared = shared;
@@ -65,9 +68,13 @@ public final class Donor {
     return (call, message) -> {
       switch (message) {
         case HandoverMessage.Fetch fetch when fetch.first() && fetch.cursor() >= 0 ->
-            begin(link, call, fetch);
+            loop.run(() -> begin(link, call, fetch));
         case HandoverMessage.Fetch fetch when fetch.cursor() >= 0 -> sendPage(link, call, fetch);
-        case HandoverMessage.Succeeded succeeded -> link.send(call, changes(succeeded));
+        case HandoverMessage.Succeeded succeeded ->
+            loop.run(() -> {
+              HandoverMessage changes = changes(succeeded);
+              link.loop().run(() -> link.send(call, changes));
+            });
         default -> link.close();
       }
     };
@@ -91,9 +98,17 @@ public final class Donor {
     loop.execute(() -> loop.schedule(KEEP, () -> purgeUnlessCopying(interval)));
   }
 
+  /**
+   * From any thread. The server is stopping, and the copy of a range may wait long for its turn.
+   */
+  public void keepAll() {
+    keepsAll = true;
+  }
+
   private void purgeUnlessCopying(Interval interval) {
-    if (copies.values().stream()
-        .anyMatch(copy -> copy.fetchedLately && copy.interval.intersection(interval) != null)) {
+    if (keepsAll
+        || copies.values().stream()
+            .anyMatch(copy -> copy.fetchedLately && copy.interval.intersection(interval) != null)) {
       ended(interval);
     } else {
       shards.purge(interval);
@@ -107,7 +122,7 @@ public final class Donor {
       loop.schedule(KEEP.dividedBy(2), () -> forgetIfIdle(fetch.copy(), copy, false));
     }
     // A shard may be between passing the logs and dropping the key's entry, in one of its turns.
-    Futures.whenDone(shards.passTurn(), loop, (_, _) -> sendPage(link, call, fetch));
+    Futures.whenDone(shards.passTurn(), link.loop(), (_, _) -> sendPage(link, call, fetch));
   }
 
   private void forgetIfIdle(long number, Copy copy, boolean wasIdle) {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeProcess {
   private static final Logger LOG = System.getLogger(NodeProcess.class.getName());
   private static final int DRAIN_SECONDS = 30;
+  private static final int LONGEST_DRAIN_SECONDS = 300;
   private static final int CLOSE_SECONDS = 15;
   private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(30);
 
@@ -112,19 +113,37 @@ final class NodeProcess {
   private void stop(RunningNode node) {
     LOG.log(Level.INFO, "draining");
     host.markDraining();
-    await("drain", node.drain(), DRAIN_SECONDS);
-    await("close", CompletableFuture.runAsync(node::close), CLOSE_SECONDS);
+    drain(node);
+    try {
+      CompletableFuture.runAsync(node::close).orTimeout(CLOSE_SECONDS, SECONDS).join();
+    } catch (CompletionException e) {
+      warn("close", CLOSE_SECONDS, e);
+    }
     LOG.log(Level.INFO, "stopped");
     log.drain();
     // Otherwise the JVM would exit with the signal's code, which supervisors take for a failure.
     Runtime.getRuntime().halt(Exit.DONE);
   }
 
-  private static void await(String step, CompletableFuture<?> done, int seconds) {
-    try {
-      done.copy().orTimeout(seconds, SECONDS).join();
-    } catch (CompletionException e) {
-      LOG.log(Level.WARNING, "could not " + step + " within " + seconds + " s: " + e.getCause());
+  private static void drain(RunningNode node) {
+    CompletableFuture<?> drained = node.drain();
+    for (int waited = DRAIN_SECONDS; ; waited += DRAIN_SECONDS) {
+      long progress = node.drainProgress();
+      try {
+        drained.copy().orTimeout(DRAIN_SECONDS, SECONDS).join();
+        return;
+      } catch (CompletionException e) {
+        if (drained.isDone()
+            || node.drainProgress() == progress
+            || waited >= LONGEST_DRAIN_SECONDS) {
+          warn("drain", waited, e);
+          return;
+        }
+      }
     }
+  }
+
+  private static void warn(String step, int seconds, CompletionException e) {
+    LOG.log(Level.WARNING, "could not " + step + " within " + seconds + " s: " + e.getCause());
   }
 }
