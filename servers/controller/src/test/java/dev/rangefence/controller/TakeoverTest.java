@@ -77,6 +77,20 @@ class TakeoverTest extends Story {
   }
 
   @Test
+  void withoutControllersQuickStorageIsAskedTwiceForEachGrace() {
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+    cluster.runFor(seconds(5));
+    Wire wire = cluster.wires.get(a.name());
+    int before = wire.guardQuestions;
+
+    cluster.runFor(seconds(6));
+
+    // The audit of guards adds up to one a second.
+    assertThat(wire.guardQuestions - before).isBetween(19, 27);
+    assertThat(a.events).isEmpty();
+  }
+
+  @Test
   void serversThatAreLateTogetherKeepTheirLeases() {
     List.of(a, b).forEach(owner -> owner.process.pause());
     cluster.runFor(seconds(5));

@@ -43,6 +43,7 @@ final class Wire extends ForwardingStore {
   private final Loop loop;
   private final Tablets tablets;
   boolean cut;
+  int guardQuestions;
   final Set<Integer> silent = new HashSet<>();
 
   /** How long each group's reads take, if not next to no time. */
@@ -80,6 +81,7 @@ final class Wire extends ForwardingStore {
 
   @Override
   public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
+    guardQuestions++;
     return read(intervals.getFirst().first(), () -> super.isGuardedFor(holder, intervals));
   }
 

@@ -39,6 +39,12 @@ final class StorageRenewals {
   /** Every group has at least this long to answer. */
   private static final long PATIENCE_NANOS = Duration.ofMillis(150).toNanos();
 
+  /** A round that every group confirms within this time is followed by a rest. */
+  private static final long QUICK_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** The third tick after it sends the next round, which makes two for each fence's grace. */
+  private static final long REST_NANOS = Duration.ofMillis(250).toNanos();
+
   /** Questions to one group overlap, so that one slow answer need not end in a lapse. */
   private static final int MAX_OPEN = 4;
 
@@ -103,6 +109,7 @@ final class StorageRenewals {
   /** Counts the times that a term began after the last had run out. */
   private long revivals;
 
+  private long restUntilNanos;
   private boolean lastFailed;
   private volatile boolean cutOff;
 
@@ -119,6 +126,7 @@ final class StorageRenewals {
     this.tenures = tenures;
     this.fallbacks = fallbacks;
     this.suspensions = suspensions;
+    this.restUntilNanos = clock.nanos();
   }
 
   /**
@@ -202,6 +210,9 @@ final class StorageRenewals {
   /** Returns false if the last questions to some group must be answered first. */
   private boolean sendRound(HeldLease lease, HolderId holder) {
     List<Question> all = new ArrayList<>(fallbacks.questions(lease));
+    if (all.isEmpty() && clock.nanos() - restUntilNanos < 0 && lease.nanosLeft() > REST_NANOS) {
+      return true;
+    }
     List<Interval> fallenBack = all.stream().flatMap(each -> each.intervals.stream()).toList();
     List<Interval> leftOut = denied.get();
     List<Interval> served =
@@ -265,6 +276,10 @@ final class StorageRenewals {
 
   private void close(Round round, HeldLease lease) {
     rounds.subList(0, rounds.indexOf(round) + 1).clear();
+    if (round.confirmed.size() == round.questions.size()
+        && clock.nanos() - round.sent.nanos() < QUICK_NANOS) {
+      restUntilNanos = round.sent.nanos() + REST_NANOS;
+    }
     // A group that was not waited for may have answered an earlier round since, and gets its
     // chance.
     round.awaited.forEach(question -> silentGroups.add(question.group));
