@@ -1,6 +1,6 @@
 # No reserved token, and tokens that age only for tombstones
 
-**Shipped in part.** This entry describes the tree of 03daedd8, which was never released. The removal of the reserved token ships. Tokens still age after any write, and nothing ships for running beside nodes of the last release.
+**Shipped in part.** This entry describes the tree of 03daedd8, which was never released. The removal of the reserved token ships, and so does ageing only after a delete. A token also ages once it has used a 16th of its versions, so that an outage of the controllers finds most of them left. Nothing ships for running beside nodes of the last release.
 
 Evidence: one run of each commit, on a busy machine. The counts are firm, and the times are not.
 

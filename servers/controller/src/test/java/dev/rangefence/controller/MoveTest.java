@@ -209,11 +209,14 @@ class MoveTest extends Story {
   }
 
   @Test
-  void aRangeThatWasWrittenToGetsAFreshTokenWithinTenMinutesSoThatTombstonesCanGo() {
+  void onlyADeleteBringsAFreshTokenWithinTenMinutesSoThatTombstonesCanGo() {
     Tenure tenure = a.agent.tenureAt(POSITION);
     Token used = a.agent.nextVersion(tenure, POSITION).token();
     Token unused = cluster.storage.guard(Long.MIN_VALUE);
 
+    cluster.runFor(seconds(601));
+    assertThat(cluster.storage.guard(POSITION)).isEqualTo(used);
+    a.agent.noteDelete(POSITION);
     cluster.runFor(seconds(601));
 
     assertThat(cluster.storage.guard(POSITION)).isGreaterThan(used);

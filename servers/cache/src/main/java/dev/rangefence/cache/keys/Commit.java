@@ -80,6 +80,9 @@ final class Commit {
           state.mark(
               value == null ? Stored.ABSENT : new Stored(write.version(), value), write.version()));
       states.add(state);
+      if (value == null) {
+        shard.ownership().noteDelete(write.position());
+      }
     }
     shard.listings().willWrite(tenure, write);
     shard.counters().add(Count.STORAGE_WRITES);

@@ -4,7 +4,6 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.GuardInstaller.Install;
 import dev.rangefence.core.Token;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One range under one token. A split, a merge or a fresh token makes a new one. */
@@ -23,7 +22,7 @@ final class HeldRange {
   final Claim claim;
 
   /** Shared by all ranges with this token, which splits make. */
-  final AtomicLong sequence;
+  final TokenUse use;
 
   final long issuedNanos;
 
@@ -65,12 +64,12 @@ final class HeldRange {
   boolean controllerKnowsFenced;
   @Nullable Install install;
 
-  HeldRange(Grant grant, AtomicLong sequence, long issuedNanos) {
+  HeldRange(Grant grant, TokenUse use, long issuedNanos) {
     this.issuedNanos = issuedNanos;
     this.claim = grant.claim();
     this.grant = grant;
     this.writeToken = claim.token();
-    this.sequence = sequence;
+    this.use = use;
   }
 
   /**

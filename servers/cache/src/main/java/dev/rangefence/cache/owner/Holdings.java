@@ -26,7 +26,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +114,7 @@ final class Holdings implements GuardInstaller.Listener {
         || !tenure.isLeasedAt(position)) {
       return null;
     }
-    long sequence = range.sequence.incrementAndGet();
+    long sequence = range.use.sequence.incrementAndGet();
     if (sequence >= SEQUENCE_TO_RENEW_AT && !range.wantsToken) {
       loop.execute(() -> wantToken(range, Token.NONE));
     }
@@ -129,7 +128,8 @@ final class Holdings implements GuardInstaller.Listener {
     HeldRange range = heldOrReleasedAt(position);
     return range == null || !range.guardIn
         ? 0
-        : Version.of(range.writeToken, (int) Math.min(range.sequence.get(), Version.MAX_SEQUENCE))
+        : Version.of(
+                range.writeToken, (int) Math.min(range.use.sequence.get(), Version.MAX_SEQUENCE))
             .value();
   }
 
@@ -156,11 +156,19 @@ final class Holdings implements GuardInstaller.Listener {
     }
   }
 
-  /** Replaces the old, used tokens of the ranges that start in {@code slice}. */
+  /** For any thread. */
+  void noteDelete(long position) {
+    HeldRange range = ranges.get(position);
+    if (range != null) {
+      range.use.leftTombstone = true;
+    }
+  }
+
+  /** Replaces old tokens where that pays, in the ranges that start in {@code slice}. */
   void retireOldTokens(Interval slice, Duration age) {
     for (HeldRange range : ranges.values(slice)) {
       if (slice.contains(range.claim.interval().first())
-          && range.sequence.get() > 0
+          && range.use.isWorthReplacing()
           && loop.clock().nanos() - range.issuedNanos >= age.toNanos()) {
         wantToken(range, Token.NONE);
       }
@@ -242,11 +250,11 @@ final class Holdings implements GuardInstaller.Listener {
     fallbacks.withdraw();
     PositionTable<HeldRange> before = ranges;
     revoked.forEach(this::revoke);
-    Map<Token, AtomicLong> sequences = new HashMap<>();
+    Map<Token, TokenUse> uses = new HashMap<>();
     for (Grant grant : grants) {
       // A server may first hear of a token after its range was split.
-      AtomicLong sequence = sequences.computeIfAbsent(grant.claim().token(), _ -> new AtomicLong());
-      accept(grant, before.values(grant.claim().interval()), sequence, lease);
+      TokenUse use = uses.computeIfAbsent(grant.claim().token(), _ -> new TokenUse());
+      accept(grant, before.values(grant.claim().interval()), use, lease);
     }
   }
 
@@ -262,7 +270,7 @@ final class Holdings implements GuardInstaller.Listener {
     arriving.remove(range);
   }
 
-  private void accept(Grant grant, List<HeldRange> replaced, AtomicLong sequence, Lease lease) {
+  private void accept(Grant grant, List<HeldRange> replaced, TokenUse use, Lease lease) {
     Claim claim = grant.claim();
     highestGranted = highestGranted.max(claim.token());
     HeldRange same =
@@ -281,8 +289,8 @@ final class Holdings implements GuardInstaller.Listener {
     replaced.forEach(this::drop);
     HeldRange range =
         same == null
-            ? new HeldRange(grant, sequence, loop.clock().nanos())
-            : new HeldRange(grant, same.sequence, same.issuedNanos);
+            ? new HeldRange(grant, use, loop.clock().nanos())
+            : new HeldRange(grant, same.use, same.issuedNanos);
     range.servedByNoOther = comesBack(grant, replaced);
     fallbacks.forget(claim.interval());
     range.controllerKnowsFenced = grant.fenced();
@@ -431,7 +439,7 @@ final class Holdings implements GuardInstaller.Listener {
         .allMatch(range -> range.claim.equals(offered.claim()) && range.stage == Stage.RELEASED)) {
       HeldRange range =
           held.isEmpty()
-              ? new HeldRange(offered, new AtomicLong(), loop.clock().nanos())
+              ? new HeldRange(offered, new TokenUse(), loop.clock().nanos())
               : held.getFirst();
       range.stage = Stage.RELEASED;
       fallbacks.takeBack(range, keeper.holder());

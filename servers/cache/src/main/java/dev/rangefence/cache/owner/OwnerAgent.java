@@ -203,6 +203,11 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public void noteDelete(long position) {
+    holdings.noteDelete(position);
+  }
+
+  @Override
   public long lastVersion(long position) {
     return holdings.lastVersion(position);
   }

@@ -84,6 +84,9 @@ public interface Ownership extends AutoCloseable {
     return Openness.OPEN;
   }
 
+  /** A delete is being sent. Its tombstone goes only once the token has been replaced (G5). */
+  default void noteDelete(long position) {}
+
   /** Asks for a fresh token, which fences what was sent under {@code token}. Writes go on. */
   void retireToken(long position, Token token);
 

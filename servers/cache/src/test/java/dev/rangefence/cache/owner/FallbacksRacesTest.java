@@ -9,7 +9,6 @@ import dev.rangefence.core.Token;
 import dev.rangefence.store.Guard;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.testkit.Races;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** The lease loop starts fallbacks anew while a write's resend asks whether one could begin. */
@@ -23,7 +22,7 @@ final class FallbacksRacesTest {
       Fallbacks fallbacks =
           Races.shared(new Fallbacks(new Races.HeldLoop(), null, new Tenures(), () -> null));
       Grant grant = new Grant(new Claim(RANGE, new Token(1)), 1, 1, true);
-      HeldRange range = new HeldRange(grant, new AtomicLong(), 0);
+      HeldRange range = new HeldRange(grant, new TokenUse(), 0);
       fallbacks.takeBack(range, SELF);
       Races.run(
           () -> fallbacks.take(range, new Guard(new Token(2), SELF)),
