@@ -20,12 +20,21 @@ import org.rocksdb.RocksDBException;
  * flushes pile up behind a long compaction until RocksDB stops writes, and the files that it
  * replaces stay on the disk until it ends.
  *
+ * <p>RocksDB takes several steps before it can be told to stop, each with more live values to copy.
+ * So it is told beforehand to stop at files that are mostly live. Only if that leaves too much
+ * garbage, as where the oldest values are never replaced, must it go through those too.
+ *
  * <p>On a full disk no writes come to drive compactions, and the collector would outrun the room
  * that is left. So there each compaction is asked for, and only if it fits.
  */
 final class Reclaimer {
   /** Blob files stay within about 1.7 times their live values. */
   private static final double MAX_GARBAGE_SHARE = 0.4;
+
+  /** What the oldest files hold when all hold a little under that, if writes are spread evenly. */
+  private static final double WORTHWHILE_GARBAGE_SHARE = 0.62;
+
+  private static final int RUNS_FOR_WORTHWHILE_FILES = 5;
 
   /** With this much, the collector is not keeping up. */
   static final double URGENT_GARBAGE_SHARE = 0.55;
@@ -55,7 +64,7 @@ final class Reclaimer {
   private final RocksDB db;
   private final DiskSpace disk;
   private final Queue<DeleteRange> deleted = new ConcurrentLinkedQueue<>();
-  private boolean collecting;
+  private long runsWithGarbage;
   private boolean makingRoom;
   private volatile long liveBytes = UNKNOWN;
 
@@ -102,10 +111,27 @@ final class Reclaimer {
         disk.low() || (makingRoom && disk.tight() && hasGarbage(MAX_GARBAGE_SHARE_WHEN_FULL));
     if (makingRoom) {
       makeRoom();
-    } else if (hasGarbage(MAX_GARBAGE_SHARE) != collecting) {
-      collecting = !collecting;
-      double share = Math.clamp(STEP_BYTES / blobBytes(), SMALLEST_STEP_SHARE, LARGEST_STEP_SHARE);
-      setCollector(collecting ? share : 0, true);
+    } else if (hasGarbage(MAX_GARBAGE_SHARE)) {
+      collect();
+    } else {
+      stopCollecting();
+    }
+  }
+
+  private void collect() throws RocksDBException {
+    double share = Math.clamp(STEP_BYTES / blobBytes(), SMALLEST_STEP_SHARE, LARGEST_STEP_SHARE);
+    if (runsWithGarbage == 0) {
+      setCollector(share, WORTHWHILE_GARBAGE_SHARE);
+    } else if (runsWithGarbage == RUNS_FOR_WORTHWHILE_FILES) {
+      setCollector(share, 0);
+    }
+    runsWithGarbage++;
+  }
+
+  private void stopCollecting() throws RocksDBException {
+    if (runsWithGarbage > 0) {
+      runsWithGarbage = 0;
+      setCollector(0, 1);
     }
   }
 
@@ -125,10 +151,7 @@ final class Reclaimer {
   }
 
   private void makeRoom() throws RocksDBException {
-    if (collecting) {
-      collecting = false;
-      setCollector(0, false);
-    }
+    stopCollecting();
     long roomBytes =
         disk.freeBytes()
             - db.getLongProperty("rocksdb.cur-size-all-mem-tables")
@@ -146,11 +169,11 @@ final class Reclaimer {
     long files = db.getLongProperty("rocksdb.num-blob-files");
     double roomInFiles = (double) roomBytes * files / blobBytes();
     if (roomInFiles > 2) {
-      setCollector(Math.min(1, (1 + roomInFiles / FREE_BYTES_PER_STEP_BYTE) / files), false);
+      setCollector(Math.min(1, (1 + roomInFiles / FREE_BYTES_PER_STEP_BYTE) / files), 1);
       try {
         compactAll();
       } finally {
-        setCollector(0, false);
+        setCollector(0, 1);
       }
     }
   }
@@ -166,14 +189,14 @@ final class Reclaimer {
 
   /**
    * @param share of the blob files that each compaction rewrites
-   * @param unasked whether RocksDB starts compactions for this, past files with no garbage too
+   * @param garbageShare how much of those files must be garbage for RocksDB to start a compaction
    */
-  private void setCollector(double share, boolean unasked) throws RocksDBException {
+  private void setCollector(double share, double garbageShare) throws RocksDBException {
     db.setOptions(
         MutableColumnFamilyOptions.builder()
             .setEnableBlobGarbageCollection(share > 0)
             .setBlobGarbageCollectionAgeCutoff(share)
-            .setBlobGarbageCollectionForceThreshold(unasked ? 0 : 1)
+            .setBlobGarbageCollectionForceThreshold(garbageShare)
             .build());
   }
 

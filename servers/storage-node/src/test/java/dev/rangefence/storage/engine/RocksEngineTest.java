@@ -193,6 +193,27 @@ final class RocksEngineTest {
 
   @Test
   @Timeout(60)
+  void theSpaceBehindOldFilesWithNoGarbageComesBackToo() throws Exception {
+    for (int first = 0; first < KEYS; first += 20) {
+      IntStream.range(first, first + 20).forEach(this::write);
+      checkpoint();
+    }
+    engine.noteLiveBytes((long) KEYS * VALUE_BYTES);
+
+    IntStream.range(60, KEYS)
+        .filter(i -> i % 5 != 0)
+        .forEach(i -> engine.write(List.of(new Engine.Delete(key(i)))));
+    engine.noteLiveBytes(88L * VALUE_BYTES);
+
+    while (blobBytes() > 0.8 * KEYS * VALUE_BYTES) {
+      Thread.sleep(50);
+    }
+    assertThat(engine.get(key(6))).isEqualTo(value(6));
+    assertThat(engine.get(key(66))).isNull();
+  }
+
+  @Test
+  @Timeout(60)
   void onAFullDiskTheSpaceOfAFewDeletesComesBackWithNoFurtherWrites() throws Exception {
     for (int i = 0; i < KEYS; i++) {
       write(i);
