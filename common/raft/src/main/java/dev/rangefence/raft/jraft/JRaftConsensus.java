@@ -14,8 +14,8 @@ import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.Workers;
 import dev.rangefence.raft.admission.RosterFile;
+import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
-import dev.rangefence.raft.disk.Throttle;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -101,7 +101,7 @@ public final class JRaftConsensus implements Consensus {
             new Caller<>(network, RaftMessage.PROTOCOL, loop),
             new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
             new Caller<>(network, SuccessionMessage.PROTOCOL, loop),
-            new Throttle(settings.snapshotBytesPerSecond()),
+            new DiskShare(),
             disk);
     JRaftConsensus consensus = new JRaftConsensus(folder, stored, context);
     new Switchboard(consensus.open, context).serveOn(server);

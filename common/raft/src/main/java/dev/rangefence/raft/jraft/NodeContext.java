@@ -6,8 +6,8 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.Inquiry;
 import dev.rangefence.raft.admission.Peers;
 import dev.rangefence.raft.admission.Report;
+import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
-import dev.rangefence.raft.disk.Throttle;
 import dev.rangefence.raft.jraft.RaftMessage.Inquire;
 import dev.rangefence.raft.jraft.RaftMessage.Reported;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
  *
  * @param loop the <i>peer loop</i>, which carries their traffic and makes their decisions
  * @param workers for whatever waits on a disk
+ * @param copies paces the snapshots that the node sends and receives
  */
 record NodeContext(
     Member self,
@@ -29,7 +30,7 @@ record NodeContext(
     Caller<RaftMessage> peers,
     Caller<SnapshotMessage> snapshotPeers,
     Caller<SuccessionMessage> successors,
-    Throttle throttle,
+    DiskShare copies,
     DiskSpace disk) {
 
   /** For an answer that must first be stored, perhaps on a very slow disk. */

@@ -11,7 +11,6 @@ import java.time.Duration;
  *     much; sooner if the state is small, and later if it is large
  * @param replayBytes a snapshot is taken after about this much log, even if that is not cut
  * @param scrubPause the rest between two checks of all of a snapshot's files
- * @param snapshotBytesPerSecond the most that the node sends and receives in snapshots
  * @param reserveBytes writes are refused when the disk has less than this free
  */
 public record RaftSettings(
@@ -20,7 +19,6 @@ public record RaftSettings(
     long snapshotLogBytes,
     long replayBytes,
     Duration scrubPause,
-    long snapshotBytesPerSecond,
     long reserveBytes) {
 
   public static RaftSettings defaults() {
@@ -30,7 +28,6 @@ public record RaftSettings(
         128L << 20,
         256L << 20,
         Duration.ofMinutes(10),
-        256L << 20,
         512L << 20);
   }
 
@@ -41,45 +38,21 @@ public record RaftSettings(
 
   public RaftSettings withStallLimit(Duration limit) {
     return new RaftSettings(
-        electionTimeout,
-        limit,
-        snapshotLogBytes,
-        replayBytes,
-        scrubPause,
-        snapshotBytesPerSecond,
-        reserveBytes);
+        electionTimeout, limit, snapshotLogBytes, replayBytes, scrubPause, reserveBytes);
   }
 
   public RaftSettings withSnapshotLogBytes(long bytes) {
     return new RaftSettings(
-        electionTimeout,
-        stallLimit,
-        bytes,
-        replayBytes,
-        scrubPause,
-        snapshotBytesPerSecond,
-        reserveBytes);
+        electionTimeout, stallLimit, bytes, replayBytes, scrubPause, reserveBytes);
   }
 
   public RaftSettings withReplayBytes(long bytes) {
     return new RaftSettings(
-        electionTimeout,
-        stallLimit,
-        snapshotLogBytes,
-        bytes,
-        scrubPause,
-        snapshotBytesPerSecond,
-        reserveBytes);
+        electionTimeout, stallLimit, snapshotLogBytes, bytes, scrubPause, reserveBytes);
   }
 
   public RaftSettings withScrubPause(Duration pause) {
     return new RaftSettings(
-        electionTimeout,
-        stallLimit,
-        snapshotLogBytes,
-        replayBytes,
-        pause,
-        snapshotBytesPerSecond,
-        reserveBytes);
+        electionTimeout, stallLimit, snapshotLogBytes, replayBytes, pause, reserveBytes);
   }
 }

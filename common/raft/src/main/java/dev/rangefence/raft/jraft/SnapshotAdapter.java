@@ -80,7 +80,7 @@ final class SnapshotAdapter implements SnapshotStorage {
                   Long.parseLong(leaderAndIndex[1]),
                   shelf,
                   request -> context.snapshotPeers().call(leader.address(), request, CHUNK_TIMEOUT),
-                  context.throttle(),
+                  context.copies(),
                   context.disk());
           Copier copier = new Copier(download);
           copier.start();

@@ -84,7 +84,7 @@ final class Switchboard {
       if (run.isPresent()) {
         return CompletableFuture.supplyAsync(
             () ->
-                Upload.answer(run.get().shelf, context.throttle(), request, run.get().vitals::fail),
+                Upload.answer(run.get().shelf, context.copies(), request, run.get().vitals::fail),
             context.workers());
       }
     }

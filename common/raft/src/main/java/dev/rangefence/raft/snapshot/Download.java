@@ -3,9 +3,9 @@ package dev.rangefence.raft.snapshot;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.disk.DamagedException;
+import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.NoRoomException;
-import dev.rangefence.raft.disk.Throttle;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import dev.rangefence.raft.snapshot.SnapshotMessage.Chunk;
 import dev.rangefence.raft.snapshot.SnapshotMessage.GetChunk;
@@ -50,7 +50,7 @@ public final class Download {
   private final long index;
   private final Shelf shelf;
   private final Function<Request, CompletableFuture<SnapshotMessage>> leader;
-  private final Throttle throttle;
+  private final DiskShare share;
   private final DiskSpace disk;
   private final CompletableFuture<SnapshotMessage> cancelled = new CompletableFuture<>();
   private volatile CompletableFuture<SnapshotMessage> awaited = cancelled;
@@ -60,13 +60,13 @@ public final class Download {
       long index,
       Shelf shelf,
       Function<Request, CompletableFuture<SnapshotMessage>> leader,
-      Throttle throttle,
+      DiskShare share,
       DiskSpace disk) {
     this.group = group;
     this.index = index;
     this.shelf = shelf;
     this.leader = leader;
-    this.throttle = throttle;
+    this.share = share;
     this.disk = disk;
   }
 
@@ -163,16 +163,15 @@ public final class Download {
       long asked = 0;
       for (long written = 0; written < part.bytes(); written += SnapshotMessage.CHUNK_BYTES) {
         while (asked < part.bytes() && inFlight.size() < CHUNKS_IN_FLIGHT) {
-          throttle.pass(chunkBytes(part, asked));
           inFlight.add(leader.apply(new GetChunk(group, index, number, asked)));
           asked += SnapshotMessage.CHUNK_BYTES;
         }
         if (written > 0 && written % BYTES_PER_SYNC == 0) {
-          out.getChannel().force(false);
+          share.run(() -> out.getChannel().force(false));
         }
         out.write(Raw.array(await(inFlight.remove(), Chunk.class).bytes()));
       }
-      out.getFD().sync();
+      share.run(out.getFD()::sync);
     }
     try {
       shelf.check(part, partial);

@@ -1,7 +1,7 @@
 package dev.rangefence.raft.snapshot;
 
 import dev.rangefence.core.Bytes;
-import dev.rangefence.raft.disk.Throttle;
+import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import dev.rangefence.raft.snapshot.SnapshotMessage.Chunk;
 import dev.rangefence.raft.snapshot.SnapshotMessage.GetChunk;
@@ -20,9 +20,9 @@ import java.util.function.Consumer;
 public final class Upload {
   private Upload() {}
 
-  /** Blocks for the disk and the throttle. Only a snapshot that is lent can be read. */
+  /** Blocks for the disk. Only a snapshot that is lent can be read. */
   public static SnapshotMessage answer(
-      Shelf shelf, Throttle throttle, Request request, Consumer<Throwable> faults) {
+      Shelf shelf, DiskShare share, Request request, Consumer<Throwable> faults) {
     Optional<Manifest> lent = shelf.findLent(request.index());
     if (lent.isEmpty()) {
       return new Unavailable("the snapshot is no longer on offer");
@@ -38,8 +38,9 @@ public final class Upload {
         case GetChunk wanted -> {
           Part part = lent.get().parts().get(wanted.part());
           byte[] bytes = new byte[Download.chunkBytes(part, wanted.offset())];
-          throttle.pass(bytes.length);
-          yield read(shelf.filesOf(lent.get()).resolve(part.name()), wanted.offset(), bytes);
+          Path file = shelf.filesOf(lent.get()).resolve(part.name());
+          share.run(() -> read(file, wanted.offset(), bytes));
+          yield new Chunk(Bytes.wrap(bytes));
         }
       };
     } catch (IOException e) {
@@ -51,11 +52,10 @@ public final class Upload {
     }
   }
 
-  private static Chunk read(Path path, long offset, byte[] bytes) throws IOException {
+  private static void read(Path path, long offset, byte[] bytes) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       file.seek(offset);
       file.readFully(bytes);
     }
-    return new Chunk(Bytes.wrap(bytes));
   }
 }

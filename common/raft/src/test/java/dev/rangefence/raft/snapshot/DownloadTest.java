@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.FileCheck;
 import dev.rangefence.raft.disk.NoRoomException;
-import dev.rangefence.raft.disk.Throttle;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,7 +51,7 @@ class DownloadTest {
         2,
         shelf,
         _ -> completedFuture(new SnapshotMessage.Listing(newer)),
-        new Throttle(Long.MAX_VALUE),
+        new DiskShare(),
         new DiskSpace(() -> RESERVE_BYTES + 1000, RESERVE_BYTES));
   }
 }
