@@ -50,6 +50,7 @@ final class Gate {
   private final ForkCheck forks;
   private final VoterProgress progress;
   private final ReadAhead readAhead;
+  private final CopySource source;
   private final Changes changes;
   private final FullDisks fullDisks;
   private final NodeContext context;
@@ -66,6 +67,7 @@ final class Gate {
       ForkCheck forks,
       VoterProgress progress,
       ReadAhead readAhead,
+      CopySource source,
       Changes changes,
       FullDisks fullDisks,
       NodeContext context) {
@@ -78,6 +80,7 @@ final class Gate {
     this.forks = forks;
     this.progress = progress;
     this.readAhead = readAhead;
+    this.source = source;
     this.changes = changes;
     this.fullDisks = fullDisks;
     this.context = context;
@@ -215,7 +218,8 @@ final class Gate {
         }
         yield answer;
       }
-      case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, done);
+      case InstallSnapshotRequest install ->
+          node.handleInstallSnapshot(source.choose(from, install), done);
       default -> node.handleTimeoutNowRequest((TimeoutNowRequest) request, done);
     };
   }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Outcome.Reason;
 import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.Gossip;
@@ -93,7 +94,8 @@ final class Run<C, R> {
 
     progress = new VoterProgress(context.self().name());
     logStorage = new LogAdapter(log, vitals, progress);
-    snapshotStorage = new SnapshotAdapter(group.name(), shelf, roster, context, faults);
+    CopySource source = new CopySource(group.name(), roster, context, () -> last().index());
+    snapshotStorage = new SnapshotAdapter(group.name(), shelf, source, roster, context, faults);
 
     node = Library.newNode(context.self().name());
     tasks = new TaskExecutor(node, context.loop());
@@ -134,6 +136,7 @@ final class Run<C, R> {
             forks,
             progress,
             new ReadAhead(logStorage, context.loop(), context.workers()),
+            source,
             changes,
             fullDisks,
             context);
@@ -210,6 +213,17 @@ final class Run<C, R> {
     pacer.lostConnectionFrom(peer);
     gossip.forget(peer);
     fullDisks.tick(leaderTerm.leading());
+  }
+
+  /** See {@link CopySource}. Call it on the peer loop. */
+  Optional<Manifest> lendIfLevelIn(long term) {
+    return mayStand() && vitals.responsive() && last().term() == term
+        ? shelf.lendWhileAsked()
+        : Optional.empty();
+  }
+
+  private LogPosition last() {
+    return replica.state().last();
   }
 
   @Nullable String trouble() {

@@ -36,25 +36,36 @@ final class SnapshotAdapter implements SnapshotStorage {
 
   private final String group;
   private final Shelf shelf;
+  private final CopySource source;
   private final Roster roster;
   private final NodeContext context;
   private final Consumer<Throwable> faults;
 
   SnapshotAdapter(
-      String group, Shelf shelf, Roster roster, NodeContext context, Consumer<Throwable> faults) {
+      String group,
+      Shelf shelf,
+      CopySource source,
+      Roster roster,
+      NodeContext context,
+      Consumer<Throwable> faults) {
     this.faults = faults;
     this.group = group;
     this.shelf = shelf;
+    this.source = source;
     this.roster = roster;
     this.context = context;
   }
 
-  static SnapshotMeta metaOf(Manifest manifest) {
+  static SnapshotMeta metaOf(Manifest snapshot) {
     try {
-      return SnapshotMeta.parseFrom(Raw.array(manifest.raftState()));
+      return SnapshotMeta.parseFrom(Raw.array(snapshot.raftState()));
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static String uriOf(String owner, Manifest snapshot) {
+    return owner + "/" + snapshot.index();
   }
 
   @Override
@@ -69,20 +80,20 @@ final class SnapshotAdapter implements SnapshotStorage {
 
   @Override
   public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
-    String[] leaderAndIndex = uri.split("/", 2);
+    String[] peerAndIndex = uri.split("/", 2);
     return roster
         .addresses()
-        .find(leaderAndIndex[0])
-        .map(leader -> {
+        .find(peerAndIndex[0])
+        .map(peer -> {
           Download download =
               new Download(
                   group,
-                  Long.parseLong(leaderAndIndex[1]),
+                  Long.parseLong(peerAndIndex[1]),
                   shelf,
-                  request -> context.snapshotPeers().call(leader.address(), request, CHUNK_TIMEOUT),
+                  request -> context.snapshotPeers().call(peer.address(), request, CHUNK_TIMEOUT),
                   context.copies(),
                   context.disk());
-          Copier copier = new Copier(download);
+          Copier copier = new Copier(peer.name(), download);
           copier.start();
           return copier;
         })
@@ -128,7 +139,7 @@ final class SnapshotAdapter implements SnapshotStorage {
 
     @Override
     public String generateURIForCopy() {
-      return context.self().name() + "/" + manifest.index();
+      return uriOf(context.self().name(), manifest);
     }
 
     @Override
@@ -212,10 +223,12 @@ final class SnapshotAdapter implements SnapshotStorage {
 
   /** Its status is set by the download alone, so that it is good exactly if the shelf changed. */
   private final class Copier extends SnapshotCopier {
+    private final String peer;
     private final Download download;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-    Copier(Download download) {
+    Copier(String peer, Download download) {
+      this.peer = peer;
       this.download = download;
     }
 
@@ -225,11 +238,15 @@ final class SnapshotAdapter implements SnapshotStorage {
           .workers()
           .execute(() -> {
             try {
-              download.run();
-              LOG.log(Level.INFO, "group {0}: copied a snapshot from the leader", group);
+              download.run(work -> source.fetched(peer, work));
+              source.forget();
+              LOG.log(Level.INFO, "group {0}: copied a snapshot from {1}", group, peer);
             } catch (IOException | RuntimeException e) {
               LOG.log(Level.WARNING, "group {0}: copying a snapshot failed: {1}", group, e);
               setError(RaftError.EAGAIN, "%s", e);
+              if (!download.isCancelled()) {
+                source.failed();
+              }
               if (e instanceof NoRoomException) {
                 faults.accept(e);
               }

@@ -10,6 +10,7 @@ import dev.rangefence.raft.jraft.RaftMessage.Call;
 import dev.rangefence.raft.jraft.RaftMessage.Declined;
 import dev.rangefence.raft.jraft.RaftMessage.Inquire;
 import dev.rangefence.raft.jraft.RaftMessage.Reported;
+import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
 import dev.rangefence.raft.snapshot.Upload;
 import java.util.List;
@@ -79,12 +80,16 @@ final class Switchboard {
   }
 
   private CompletableFuture<SnapshotMessage> upload(SnapshotMessage message) {
-    if (message instanceof SnapshotMessage.Request request) {
+    if (message instanceof SnapshotMessage.Borrow(String group, long term)) {
+      Optional<Manifest> loan = runOf(group).flatMap(run -> run.lendIfLevelIn(term));
+      if (loan.isPresent()) {
+        return CompletableFuture.completedFuture(new SnapshotMessage.Listing(loan.get()));
+      }
+    } else if (message instanceof SnapshotMessage.Request request) {
       Optional<Run<?, ?>> run = runOf(request.group());
       if (run.isPresent()) {
         return CompletableFuture.supplyAsync(
-            () ->
-                Upload.answer(run.get().shelf, context.copies(), request, run.get().vitals::fail),
+            () -> Upload.answer(run.get().shelf, context.copies(), request, run.get().vitals::fail),
             context.workers());
       }
     }

@@ -26,12 +26,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * One attempt to copy a leader's snapshot. Files that an earlier attempt finished are not fetched
- * again, nor are those that the last snapshot from that leader shared with this one. So a copy that
+ * One attempt to copy a peer's snapshot. Files that an earlier attempt finished are not fetched
+ * again, nor are those that the last snapshot from that peer shared with this one. So a copy that
  * is interrupted, or outrun by new writes, still gets closer each time.
  */
 public final class Download {
@@ -49,7 +50,7 @@ public final class Download {
   private final String group;
   private final long index;
   private final Shelf shelf;
-  private final Function<Request, CompletableFuture<SnapshotMessage>> leader;
+  private final Function<Request, CompletableFuture<SnapshotMessage>> sender;
   private final DiskShare share;
   private final DiskSpace disk;
   private final CompletableFuture<SnapshotMessage> cancelled = new CompletableFuture<>();
@@ -59,13 +60,13 @@ public final class Download {
       String group,
       long index,
       Shelf shelf,
-      Function<Request, CompletableFuture<SnapshotMessage>> leader,
+      Function<Request, CompletableFuture<SnapshotMessage>> sender,
       DiskShare share,
       DiskSpace disk) {
     this.group = group;
     this.index = index;
     this.shelf = shelf;
-    this.leader = leader;
+    this.sender = sender;
     this.share = share;
     this.disk = disk;
   }
@@ -73,11 +74,12 @@ public final class Download {
   /**
    * Blocks until the snapshot is the shelf's latest.
    *
+   * @param onFile is told how long each file took, as it arrives
    * @throws NoRoomException if only deleting the replica's outdated files would let it
    */
-  public void run() throws IOException {
+  public void run(Consumer<Duration> onFile) throws IOException {
     Manifest manifest =
-        await(leader.apply(new GetManifest(group, index)), Listing.class).manifest();
+        await(sender.apply(new GetManifest(group, index)), Listing.class).manifest();
     gatherWhatIsHere(manifest);
     long missingBytes =
         manifest.parts().stream()
@@ -90,7 +92,9 @@ public final class Download {
       for (int number = 0; number < manifest.parts().size(); number++) {
         Part part = manifest.parts().get(number);
         if (!Files.exists(waiting(part))) {
+          long startNanos = System.nanoTime();
           fetch(number, part);
+          onFile.accept(Duration.ofNanos(System.nanoTime() - startNanos));
           disk.release(part.bytes());
           claimedBytes -= part.bytes();
         }
@@ -106,6 +110,10 @@ public final class Download {
   public void cancel() {
     cancelled.complete(new SnapshotMessage.Unavailable("the copy was cancelled"));
     awaited.complete(cancelled.join());
+  }
+
+  public boolean isCancelled() {
+    return cancelled.isDone();
   }
 
   static int chunkBytes(Part part, long offset) {
@@ -163,7 +171,7 @@ public final class Download {
       long asked = 0;
       for (long written = 0; written < part.bytes(); written += SnapshotMessage.CHUNK_BYTES) {
         while (asked < part.bytes() && inFlight.size() < CHUNKS_IN_FLIGHT) {
-          inFlight.add(leader.apply(new GetChunk(group, index, number, asked)));
+          inFlight.add(sender.apply(new GetChunk(group, index, number, asked)));
           asked += SnapshotMessage.CHUNK_BYTES;
         }
         if (written > 0 && written % BYTES_PER_SYNC == 0) {
@@ -176,8 +184,8 @@ public final class Download {
     try {
       shelf.check(part, partial);
     } catch (DamagedException e) {
-      // Unless the leader finds out, it will offer the same bad file for ever.
-      await(leader.apply(new Recheck(group, index, number)), Listing.class);
+      // Unless the peer finds out, it will offer the same bad file for ever.
+      await(sender.apply(new Recheck(group, index, number)), Listing.class);
       throw e;
     }
     Files.move(partial, waiting(part));
@@ -190,7 +198,7 @@ public final class Download {
     try {
       reply = cancelled.isDone() ? cancelled.join() : call.join();
     } catch (CompletionException e) {
-      throw new IOException("the leader did not answer", e);
+      throw new IOException("the peer did not answer", e);
     }
     if (!expected.isInstance(reply)) {
       throw new IOException(reply.toString());

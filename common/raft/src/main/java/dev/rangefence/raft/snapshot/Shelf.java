@@ -18,12 +18,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +45,13 @@ public final class Shelf {
   /** Reading all of a large state would slow each restart. The {@link Scrubber} does the rest. */
   private static final long CHECKED_AT_START_BYTES = 256L << 20;
 
+  private static final long IDLE_LOAN_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final Path folder;
   private final FileCheck fileCheck;
   private final List<Manifest> lent = new CopyOnWriteArrayList<>();
+  private final Map<Manifest, Long> lastAskedNanos =
+      new ConcurrentSkipListMap<>(Comparator.comparingLong(Manifest::index));
   private volatile @Nullable Manifest latest;
 
   /** Finds the latest snapshot, and checks it. */
@@ -125,16 +133,37 @@ public final class Shelf {
     return snapshot;
   }
 
+  /**
+   * Lends the latest snapshot to a peer that will not say when it is done, but only stop asking.
+   */
+  public synchronized Optional<Manifest> lendWhileAsked() {
+    Optional<Manifest> snapshot = latest();
+    snapshot.ifPresent(it -> lastAskedNanos.put(it, System.nanoTime()));
+    return snapshot;
+  }
+
   public void takeBack(Manifest snapshot) {
     lent.remove(snapshot);
   }
 
   public boolean anyLent() {
-    return !lent.isEmpty();
+    return allLent().findAny().isPresent();
+  }
+
+  /** Like {@link #findLent}, for a peer that is asking. */
+  Optional<Manifest> renewLoan(long index) {
+    Optional<Manifest> snapshot = findLent(index);
+    snapshot.ifPresent(it -> lastAskedNanos.replace(it, System.nanoTime()));
+    return snapshot;
   }
 
   Optional<Manifest> findLent(long index) {
-    return lent.stream().filter(snapshot -> snapshot.index() == index).findFirst();
+    return allLent().filter(snapshot -> snapshot.index() == index).findFirst();
+  }
+
+  private Stream<Manifest> allLent() {
+    lastAskedNanos.values().removeIf(asked -> System.nanoTime() - asked > IDLE_LOAN_NANOS);
+    return Stream.concat(lent.stream(), lastAskedNanos.keySet().stream());
   }
 
   /** What deleting the replica's folder, in which the shelf lies, would free. */

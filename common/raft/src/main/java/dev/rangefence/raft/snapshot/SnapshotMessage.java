@@ -31,6 +31,13 @@ public sealed interface SnapshotMessage {
   @Tag(6)
   record Recheck(String group, long index, int part) implements Request {}
 
+  /**
+   * Asks a follower to lend its latest snapshot, if its log has reached {@code term}. A listing
+   * answers.
+   */
+  @Tag(7)
+  record Borrow(String group, long term) implements SnapshotMessage {}
+
   @Tag(3)
   record Listing(Manifest manifest) implements SnapshotMessage {}
 

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ class SnapshotTest {
     private static final int TABLES = 4;
     private static final int TABLE_BYTES = SnapshotMessage.CHUNK_BYTES + 1000;
 
+    private final List<String> restoredFrom = new CopyOnWriteArrayList<>();
     private Path home;
     private long index;
 
@@ -83,6 +85,7 @@ class SnapshotTest {
       List<String> state = state();
       return folder -> {
         Files.write(folder.resolve("state"), state);
+        Files.writeString(folder.resolve("written-by"), home.toString());
         for (int i = 0; i < TABLES; i++) {
           Files.createLink(folder.resolve("table" + i), home.resolve("table" + i));
         }
@@ -96,6 +99,7 @@ class SnapshotTest {
       }
       load(folder);
       Files.write(home.resolve("state"), state());
+      restoredFrom.add(Files.readString(folder.resolve("written-by")));
       restores.incrementAndGet();
     }
 
@@ -197,6 +201,61 @@ class SnapshotTest {
       group.awaitAgreement();
       assertThat(fetchedAgain).hasValue(0);
     }
+  }
+
+  @Test
+  void aCopyGoesOnFromTheSamePeerAfterAChangeOfLeader() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
+      TestNode late = group.others(group.leader()).getFirst();
+      TestNode first = stickInACopy(group, late);
+      TestNode heir =
+          group.others(first).stream().filter(it -> !it.equals(late)).findAny().orElseThrow();
+      group.await("the handover", () -> first.on(it -> it.transferLeadership(heir.name)).join());
+      group.write(3, 10);
+
+      group.losing = (_, _) -> false;
+      group.awaitAgreement();
+
+      assertThat(((DurableDiary) late.diary).restoredFrom)
+          .startsWith(first.file("data/machine").toString());
+    }
+  }
+
+  @Test
+  void aCopyWhosePeerHasDiedIsMadeFromTheNewLeader() throws IOException {
+    try (TestGroup group = new TestGroup(root, 5, OFTEN, DurableDiary::new)) {
+      TestNode late = group.others(group.leader()).getFirst();
+      stickInACopy(group, late).kill();
+      group.write(3, 10);
+
+      group.losing = (_, _) -> false;
+
+      group.awaitAgreement();
+    }
+  }
+
+  /**
+   * Leaves {@code late} with some of the leader's files, and deaf to appends, so that no other
+   * leader makes it an offer yet. Returns the leader.
+   */
+  private static TestNode stickInACopy(TestGroup group, TestNode late) throws IOException {
+    late.wipe();
+    outrunTheLog(group);
+    AtomicInteger blocked = new AtomicInteger();
+    group.losing =
+        (_, message) ->
+            switch (message) {
+              case SnapshotMessage.GetChunk wanted ->
+                  wanted.part() >= 3 && blocked.incrementAndGet() > 0;
+              case RaftMessage.Call call ->
+                  blocked.get() > 0
+                      && call.to().equals(late.name)
+                      && call.request().message() instanceof AppendEntriesRequest;
+              default -> false;
+            };
+    late.start();
+    group.await("the copy to get stuck", () -> blocked.get() > 0);
+    return group.leader();
   }
 
   @Test

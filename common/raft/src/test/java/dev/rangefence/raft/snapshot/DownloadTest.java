@@ -24,7 +24,7 @@ class DownloadTest {
 
   @Test
   void anOldCopyIsNotGivenUpIfTheNewOneWouldNotFitEvenThen() throws IOException {
-    assertThatThrownBy(downloadOf3000MoreBytes(1000)::run)
+    assertThatThrownBy(() -> downloadOf3000MoreBytes(1000).run(_ -> {}))
         .isInstanceOf(IOException.class)
         .isNotInstanceOf(NoRoomException.class)
         .hasMessageContaining("no room");
@@ -32,7 +32,8 @@ class DownloadTest {
 
   @Test
   void anOldCopyIsGivenUpIfThatMakesRoom() throws IOException {
-    assertThatThrownBy(downloadOf3000MoreBytes(4000)::run).isInstanceOf(NoRoomException.class);
+    assertThatThrownBy(() -> downloadOf3000MoreBytes(4000).run(_ -> {}))
+        .isInstanceOf(NoRoomException.class);
   }
 
   /** The two snapshots share 9,000 bytes, and the disk has 1,000 to spare. */
