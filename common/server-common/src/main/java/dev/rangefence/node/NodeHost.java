@@ -1,5 +1,6 @@
 package dev.rangefence.node;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
@@ -11,6 +12,7 @@ import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.NettyServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +95,10 @@ public final class NodeHost implements Host, AutoCloseable {
     if (server == null) {
       server =
           NettyServer.bind(settings.listen(), identity(), network.affiliation(), security(), own);
-
+      long files =
+          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+              .getMaxFileDescriptorCount();
+      server.limitConnectionsTo(files - files / 4); // The rest is for files, and for dialling.
       server.answer(About.PROTOCOL, loop(), (_, _) -> CompletableFuture.completedFuture(about()));
     }
     return server;

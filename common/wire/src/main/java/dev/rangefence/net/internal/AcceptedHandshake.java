@@ -17,10 +17,13 @@ final class AcceptedHandshake extends Handshake {
 
   private final AccessCheck access;
   private final Map<String, Offer<?>> offers;
+  private final Connections connections;
   private final Future<?> deadline;
 
-  private AcceptedHandshake(Channel channel, AccessCheck access, Map<String, Offer<?>> offers) {
+  private AcceptedHandshake(
+      Channel channel, AccessCheck access, Map<String, Offer<?>> offers, Connections connections) {
     super(channel);
+    this.connections = connections;
     this.access = access;
     this.offers = offers;
     this.deadline =
@@ -29,8 +32,9 @@ final class AcceptedHandshake extends Handshake {
             .schedule(() -> channel.close(), HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  static void receive(Channel channel, AccessCheck access, Map<String, Offer<?>> offers) {
-    AcceptedHandshake handshake = new AcceptedHandshake(channel, access, offers);
+  static void receive(
+      Channel channel, AccessCheck access, Map<String, Offer<?>> offers, Connections connections) {
+    AcceptedHandshake handshake = new AcceptedHandshake(channel, access, offers, connections);
     channel.pipeline().addLast(handshake.new PreambleReader(), handshake);
   }
 
@@ -46,6 +50,8 @@ final class AcceptedHandshake extends Handshake {
             hello, offer == null ? null : offer.protocol(), certified, Sockets.remoteHost(channel));
     if (verdict instanceof AccessCheck.TurnedAway turnedAway) {
       ending.dismiss(turnedAway.why());
+    } else if (!connections.admit(channel, hello.caller().role())) {
+      ending.dismiss(Closure.lost(access.node().name() + " has no room for more connections"));
     } else if (offer != null && verdict instanceof AccessCheck.Admitted admit) {
       deadline.cancel(false);
       channel

@@ -16,22 +16,20 @@ import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** A node's one port. */
 public final class NettyServer implements Server, AutoCloseable {
-  private static final int MAX_CONNECTIONS = 16_384;
-
   private final Map<String, Offer<?>> offers = new ConcurrentHashMap<>();
-  private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
+  private final Connections connections;
   private final AccessCheck access;
   private final Channel listener;
   private final Address address;
 
   private NettyServer(Address requested, AccessCheck access, Loops loops) {
     this.access = access;
+    this.connections = new Connections(access.node().role());
     ClusterQuery.serve(this, loops.next(), access.affiliation());
     listener =
         Sockets.listen(
@@ -52,6 +50,11 @@ public final class NettyServer implements Server, AutoCloseable {
     return new NettyServer(address, new AccessCheck(identity, affiliation, security), loops);
   }
 
+  /** Lowers the limit on connections. Those that are open stay. */
+  public void limitConnectionsTo(long most) {
+    connections.limitTo(most);
+  }
+
   /** Where it listens. */
   public Address address() {
     return address;
@@ -64,13 +67,9 @@ public final class NettyServer implements Server, AutoCloseable {
   }
 
   private void receive(Channel channel) {
-    if (connections.size() >= MAX_CONNECTIONS) {
-      channel.close();
-      return;
+    if (connections.accept(channel)) {
+      AcceptedHandshake.receive(channel, access, offers, connections);
     }
-    connections.add(channel);
-    channel.closeFuture().addListener(closed -> connections.remove(channel));
-    AcceptedHandshake.receive(channel, access, offers);
   }
 
   /** Frees the port, and closes every link that came in through it. */
@@ -83,6 +82,6 @@ public final class NettyServer implements Server, AutoCloseable {
     if (!listener.eventLoop().inEventLoop()) {
       closed.awaitUninterruptibly();
     }
-    connections.forEach(Channel::close);
+    connections.all().forEach(Channel::close);
   }
 }

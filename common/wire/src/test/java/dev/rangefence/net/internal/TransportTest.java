@@ -83,6 +83,30 @@ class TransportTest {
   }
 
   @Test
+  void neitherUsersNorSilentStrangersLeaveAPeerWithoutRoom() throws IOException {
+    NettyServer server = echoes.bind(NODE, Security.none());
+    server.limitConnectionsTo(8);
+    Protocol<Echo> amongPeers = Protocol.of("peers", 1, Echo.class, Role.STORAGE);
+    server.answer(ECHO, echoes.loops.next(), (peer, echo) -> completedFuture(echo));
+    server.answer(amongPeers, echoes.loops.next(), (peer, echo) -> completedFuture(echo));
+    for (int i = 0; i < 7; i++) {
+      ping(echoes.caller(CLIENT, Security.none()), server.address()).join();
+    }
+
+    assertThatThrownBy(ping(client, server.address())::join).hasMessageContaining("no room");
+    try (Socket stranger = new Socket(server.address().host(), server.address().port())) {
+      Identity other = new Identity("alpha", "storage-2", Role.STORAGE);
+      Caller<Echo> peer =
+          new Caller<>(new NettyNetwork(other, Security.none()), amongPeers, echoes.loops.next());
+      // Two loops accept them, so the stranger may count as the later one, but only once.
+      ping(peer, server.address())
+          .exceptionallyCompose(first -> ping(peer, server.address()))
+          .join();
+      assertThat(stranger.getInputStream().read()).isNegative();
+    }
+  }
+
+  @Test
   void aRequestToAClosedPortIsCertainlyNotSent() {
     NettyServer server = echoes.bind(NODE, Security.none());
     server.close();
