@@ -86,7 +86,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private final int group;
   private final Loop loop;
   private final Caller<StorageMessage> caller;
-  private final Lane lane;
+  final Lane lane;
   private final Lane readLane;
   private final Witness witness;
   private final LeaderNews news;

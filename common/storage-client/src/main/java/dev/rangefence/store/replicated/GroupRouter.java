@@ -147,7 +147,9 @@ final class GroupRouter implements GroupChannel.Listener {
   }
 
   private void tick() {
+    Iterable<Lane> inUse = () -> channels.values().stream().map(it -> it.lane).iterator();
     for (GroupChannel channel : List.copyOf(channels.values())) {
+      channel.lane.closeUnused(inUse);
       PendingRequest stranded = channel.tick();
       if (stranded != null) {
         // The group may have other members by now, or have given its tablets away and ended.

@@ -11,7 +11,9 @@ import dev.rangefence.store.replicated.StorageMessage.Request;
 import dev.rangefence.store.replicated.StorageMessage.ToGroup;
 import dev.rangefence.store.replicated.StorageMessage.WhoLeads;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,10 @@ public final class Lane {
   public static final int COUNT = 8;
 
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+
+  /** Longer than any call waits for its answer. */
+  private static final long KEEP_NANOS = Duration.ofSeconds(31).toNanos();
+
   private static final List<Protocol<StorageMessage>> PROTOCOLS =
       IntStream.range(0, COUNT)
           .mapToObj(lane -> StorageMessage.PROTOCOL.named("storage-lane-" + lane))
@@ -41,6 +47,9 @@ public final class Lane {
 
   /** Each probe of a node that does not serve the lane costs it a handshake. */
   private final Backoff probePause = new Backoff(PROBE_TIMEOUT, Duration.ofSeconds(16));
+
+  /** When each former leader was left. */
+  private final Map<Address, Long> leftNanos = new LinkedHashMap<>();
 
   private @Nullable Address probed;
   private @Nullable Address openTo;
@@ -73,7 +82,11 @@ public final class Lane {
     if (leader.relayed()) {
       return false;
     } else if (!leader.member().equals(probed)) {
+      if (probed != null) {
+        leftNanos.put(probed, clock.nanos());
+      }
       probed = leader.member();
+      leftNanos.remove(probed);
       probePause.reset();
       nextProbeNanos = clock.nanos();
     }
@@ -82,6 +95,27 @@ public final class Lane {
       probe(leader.member());
     }
     return open;
+  }
+
+  /** Closes the connections to former leaders, unless another of {@code all} shares them. */
+  void closeUnused(Iterable<Lane> all) {
+    if (!leftNanos.isEmpty()) {
+      Map.Entry<Address, Long> oldest = leftNanos.entrySet().iterator().next();
+      if (clock.nanos() - oldest.getValue() > KEEP_NANOS) {
+        close(oldest.getKey(), all);
+      }
+    }
+  }
+
+  private void close(Address former, Iterable<Lane> all) {
+    leftNanos.remove(former);
+    for (Lane other : all) {
+      if (other.caller.equals(caller)
+          && (former.equals(other.probed) || other.leftNanos.containsKey(former))) {
+        return;
+      }
+    }
+    caller.disconnect(former);
   }
 
   void doubt() {
