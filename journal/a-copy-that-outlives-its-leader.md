@@ -1,6 +1,6 @@
 # A copy that outlives its leader
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+Both changes were built for 03daedd8, which was never released, and ship with 0.4.0.
 
 Evidence: tests, and one run for each figure.
 
@@ -33,7 +33,7 @@ What is left:
 
 - A sender that stays dead still costs the whole copy. So does a restart of the follower while it copies from a node that does not lead.
 - The new leader's log may not reach back to the borrowed snapshot, and a second copy follows. That needs a state of under about 5 GB, where cuts are no further apart than snapshots.
-- A node of 0.2.0 does not know the request, and closes the connection. The follower then copies from the leader.
+- A node of 0.3.2 does not know the request, and closes the connection. The follower then copies from the leader.
 
 ## The pace
 

@@ -1,6 +1,8 @@
 # Cliffs that appear only at size
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Shipped in part.** This entry describes the tree of 03daedd8, which was never released. The refill's log, the room after deletes and the log's index ship.
+[Filters](filters-in-parts.md), [placement](a-tick-that-ignores-quiet-tablets.md), [the wait for a zone](zones.md#waiting-for-a-zone) and [the pace of copies](a-copy-that-outlives-its-leader.md) ship in other forms.
+More open files, and the flushes and compactions for scans over deleted rows, do not.
 
 Evidence: a small program for each cliff, run before and after on a shared and very busy machine, once each unless it says otherwise.
 

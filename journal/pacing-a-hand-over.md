@@ -19,6 +19,14 @@ missed, storage's reads rose fivefold, and over half a second's worth of queries
 With the pause, p90 from 2 to 12 ms after a move's start was 0.51 to 0.65 ms, against 0.30 outside, in one run with a pause of 2 ms. Loops had also been given [their own cores](a-core-for-each-loop.md) by then.
 Its price is misses: 0.08% of queries waited for one, against 0.01%. We halved the pause for that.
 
+## A server that stops
+
+A server of the target's size holds 41 GB, and one loop sent 0.75 GB/s. The process ended after 30 s, so by arithmetic nearly half would arrive cold.
+Reading the code showed an earlier limit: all ranges move within seconds, their copies queue at the heirs, and a range that nobody had fetched from for 10 s was purged.
+
+Now a stopping server purges nothing, each heir's pages are sent on the loop of its link, and the process stays for as long as pages flow, up to 5 minutes.
+With two heirs, two loops send. A large fleet has more heirs than a server has loops.
+
 ## Not built
 
 Sending pages from another thread. It would need a core too, and a reader that is held up keeps evicted memory from being used again.

@@ -46,3 +46,11 @@ before it only went on reading.
 A range that the outage catches between two owners is the subject of [a-move-that-falls-back.md](a-move-that-falls-back.md).
 
 One silent storage group lapses a server's whole lease while no controller answers. A lease for each group would put a lookup into every hit.
+
+## How often to ask
+
+At first every server asked every group ten times a second. At the target's size that is 155,000 questions a second, and with 108 groups the lease's thread took 41% of a core.
+A yes is good for 540 ms. A server now rests after a round that every group confirmed within 50 ms, so it asks every 300 ms. `TakeoverTest` counts the questions.
+
+A fixed pause of 300 ms would have let leases lapse wherever storage needs over 240 ms. So a slow round, a silent group and a fallback all bring the old pace back.
+The price is the first stall after a quiet time: a group that suddenly needs over 200 ms has its positions suspended until it answers, where it had 400 ms.

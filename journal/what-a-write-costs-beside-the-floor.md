@@ -1,6 +1,6 @@
 # What a write costs beside the floor
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Shipped in part.** This entry describes the tree of 03daedd8, which was never released. [The last section](#measured-again-for-040) says what ships.
 
 Evidence: `bench storage --keys 100000 --writes-per-second 3000 --round 8s --rounds 2 --recovery`, three runs of each build in turns, alone on 32 AMD EPYC cores with one disk, without TLS.
 
