@@ -189,7 +189,7 @@ final class GroupPlanner {
         if (!reports.stays(node) || !reports.hasRoom(node, 0)) {
           decide(group.without(node));
         } else if (reports.replica(node, group.id()).isPresent()) {
-          admit(group, node);
+          admit(group, lead, node);
         }
         return true;
       }
@@ -200,10 +200,14 @@ final class GroupPlanner {
     return group.leaving() != null;
   }
 
-  private void admit(GroupPlan group, String node) {
+  private void admit(GroupPlan group, Lead lead, String node) {
     String leaving = group.leaving();
     String zone = reports.zoneOf(node);
-    boolean swaps = leaving != null && !zone.isEmpty() && zone.equals(reports.zoneOf(leaving));
+    boolean swaps =
+        leaving != null
+            && !zone.isEmpty()
+            && zone.equals(reports.zoneOf(leaving))
+            && canLeadWithout(leaving, group, lead);
     if (swaps && group.members().stream().noneMatch(reports::mayRunFormerRelease)) {
       steps.add(
           new Send(
@@ -212,6 +216,12 @@ final class GroupPlanner {
     } else if (!swaps || reports.hasHeardForARound()) {
       steps.add(new Send(group.id(), new Order.AddReplica(node, plan.addressOf(node))));
     }
+  }
+
+  /** A leader cannot swap its own vote, and on full disks only the newcomer could succeed it. */
+  private boolean canLeadWithout(String leaving, GroupPlan group, Lead lead) {
+    return !lead.node().equals(leaving)
+        || group.staying().stream().anyMatch(node -> reports.isHealthyVoter(node, group, lead));
   }
 
   private void release(GroupPlan group, Lead lead, String leaving) {

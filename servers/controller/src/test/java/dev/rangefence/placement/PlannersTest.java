@@ -127,6 +127,12 @@ final class PlannersTest {
     reports.noteShortReport("b");
     assertThat(groupSteps())
         .containsExactly(new Send(1, new Order.SwapReplica("c", "d", addressOf("d"))));
+
+    runs(1, "cab", THIRDS.getFirst());
+    names("ab").forEach(full -> nodes.get(full).put(1, new ReplicaReport(1, 1, 10, false, null)));
+    assertThat(groupSteps())
+        .as("when only the newcomer could take over the lead")
+        .containsExactly(new Send(1, new Order.AddReplica("d", addressOf("d"))));
   }
 
   @Test
