@@ -119,12 +119,18 @@ final class TabletPlanner {
     }
   }
 
-  /** Moves the tablet that comes closest to closing the gap, or makes one that is small enough. */
+  /**
+   * Moves the tablet that comes closest to closing the gap, and of two that come as close the one
+   * with less to copy. If none is small enough, it makes one.
+   */
   private void narrow(double gap, Load heavy, Load light) {
     Optional<TabletInfo> best =
         heavy.tablets().stream()
             .filter(tablet -> weight(tablet) < 0.75 * gap)
-            .min(Comparator.comparingDouble(tablet -> Math.abs(gap / 2 - weight(tablet))));
+            .min(
+                Comparator.<TabletInfo>comparingLong(
+                        tablet -> Math.round(Math.abs(gap - 2 * weight(tablet))))
+                    .thenComparingLong(TabletInfo::bytes));
     if (best.isPresent()) {
       move(best.get(), light);
     } else {
