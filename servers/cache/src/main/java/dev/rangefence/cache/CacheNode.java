@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link Cache} on real threads and sockets. */
 public final class CacheNode implements RunningNode {
@@ -33,7 +32,7 @@ public final class CacheNode implements RunningNode {
   private final List<Loop> loops;
   private final ClusterMember member;
   private volatile Store.Opener stores;
-  private @Nullable Store leaseStore;
+  private boolean hasLived;
 
   private CacheNode(Host host, CacheSettings settings, Supplier<Store.Opener> storage) {
     this.host = host;
@@ -71,12 +70,11 @@ public final class CacheNode implements RunningNode {
   }
 
   private ClusterMember.Life startLife() {
-    if (leaseStore != null) {
-      leaseStore.close();
+    if (hasLived) {
       replaceStores();
     }
     Store store = stores.open(leaseLoop);
-    leaseStore = store;
+    hasLived = true;
     if (store instanceof RestorableStore database) {
       host.addHealthCheck("database", () -> database.gate().problem());
     }
@@ -93,6 +91,7 @@ public final class CacheNode implements RunningNode {
     agent.warmUpWith(this::warmUp);
     return new ClusterMember.Life(
         agent,
+        store,
         Cache.start(settings, agent, stores, loops, host.network(), host.server(), host.meters()));
   }
 

@@ -7,6 +7,7 @@ import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.ClusterTracker;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.Store;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterMember implements ClusterTracker.Follower {
   /** All that a cache server is in one cluster. */
-  public record Life(OwnerAgent agent, Cache cache) {}
+  public record Life(OwnerAgent agent, Store agentStore, Cache cache) {}
 
   private final Affiliation affiliation;
   private final Consumer<ClusterId> onJoin;
@@ -68,6 +69,7 @@ public final class ClusterMember implements ClusterTracker.Follower {
     if (from != null) {
       affiliation.change(from, null);
       life.cache().close();
+      life.agentStore().close(); // Or an install that waits there would reach the new storage.
     }
     onJoin.accept(to);
     if (from != null) {

@@ -25,6 +25,7 @@ record SimCache(SimProcess process, ClusterMember member) {
       CacheSettings settings,
       Store.Opener stores,
       List<Loop> loops) {
+    Store store = stores.open(process.loop());
     OwnerAgent agent =
         new OwnerAgent(
             process.name(),
@@ -34,10 +35,10 @@ record SimCache(SimProcess process, ClusterMember member) {
             process,
             process,
             process.loop(),
-            stores.open(process.loop()));
+            store);
     Cache cache =
         Cache.start(settings, agent, stores, loops, process, process, new CompositeMeterRegistry());
-    return new ClusterMember.Life(agent, cache);
+    return new ClusterMember.Life(agent, store, cache);
   }
 
   OwnerAgent ownership() {
