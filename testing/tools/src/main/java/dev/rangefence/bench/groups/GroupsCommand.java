@@ -102,8 +102,7 @@ public final class GroupsCommand implements Callable<Integer> {
       names = "--python",
       paramLabel = "PROGRAM",
       description = "Time the hot check from this Python too. It needs rangefence and psycopg2.")
-  @Nullable
-  String python;
+  @Nullable String python;
 
   @Option(names = "--json", description = "Print JSON instead of the table.")
   boolean json;
@@ -121,7 +120,8 @@ public final class GroupsCommand implements Callable<Integer> {
     Realm realm = new Realm(users, tables, ThreadLocalRandom.current().nextLong());
     List<Row> rows = new ArrayList<>();
     try (LocalCluster cluster =
-            LocalCluster.temporary(ClusterSpec.defaults().withCount(Role.GATEWAY, python == null ? 0 : 1));
+            LocalCluster.temporary(
+                ClusterSpec.defaults().withCount(Role.GATEWAY, python == null ? 0 : 1));
         RangefenceClient copying =
             cluster.clientBuilder().copyMemoryBytes((long) copyMib << 20).build();
         RangefenceClient bare = cluster.clientBuilder().copies(Copies.NONE).build();
