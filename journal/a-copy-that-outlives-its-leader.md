@@ -55,3 +55,6 @@ Nothing limits the network but TCP, which shares a full link between a copy's co
 | The slowest write in all that, ms | 516 | 1,802 |
 
 No time grew faster than the data. The write of 1.8 s fell in the step that kills a node and deletes its 4 GB from the shared disk. We did not trace it.
+
+For 0.4.0 we ran one pair, with 40,000 keys of 20 KB and 3,000 writes a second for the first 14 s, on six cores and one shared disk. A wiped node was ready after 16.4 s with the cap of 256 MiB/s, and after 15.5 s with a share of the time.
+The writes' p99 was 2.0 and 0.9 s. Both ended only after the writes had, so this shows no harm, but neither a gain nor that a refill ends under such writes.

@@ -110,11 +110,12 @@ The collector that stops by itself ships. The direct log does not, because its g
 We wrote 20 KiB at a time to a file of zeros, and synced each write. Linux charged the process 49 KB a write, and the device's own counter rose by 20.8, 26.5 and 21.2 KB in three runs.
 So the log's real bytes are those that it asks to write. Going round the page cache would buy a fallback for file systems that refuse it, and slower reads for followers that lag.
 
-Three nodes on six cores and one shared disk took 3,000 writes a second of 20 KB to 40,000 keys, for 20 s after a flood. There was time for one run of each build.
+Three nodes on six cores and one shared disk took 3,000 writes a second of 20 KB to 40,000 keys, for 20 s after a flood. Each row is one run, on a very busy machine.
 
 | KB for each write | Log, as charged | Log, as asked | Flushes | Collector | Workers | All, as charged | All, with the log as asked |
 |---|---|---|---|---|---|---|---|
 | Before | 82 | 61 | 61 | 44 | 13 | 202 | 181 |
 | The collector stops by itself | 91 | 61 | 60 | 30 | 7 | 189 | 159 |
+| The same again | 90 | 61 | 59 | 28 | 5 | 182 | 153 |
 
-The aim of 155 KB is missed by either count. The CPU was 1.52 and 1.55 ms a write. The log and the flushes alone are 121 KB, so a large gain needs [compression](compressing-values.md) or [one write of each value](writing-a-value-once.md).
+The aim of 155 KB is missed as charged, and met in one run of two by the last column. The CPU was 1.52, 1.55 and 1.40 ms a write. The log and the flushes alone are 121 KB, so a large gain needs [compression](compressing-values.md) or [one write of each value](writing-a-value-once.md).
