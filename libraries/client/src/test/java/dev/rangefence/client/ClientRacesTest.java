@@ -53,9 +53,7 @@ final class ClientRacesTest {
           () -> {
             Copy copy = new Copy();
             boolean found = shard.findLeased(KEY, slot, 0, 0, false, 1, copy);
-            require(
-                !found || (copy.version == 1 && copy.keep().equals(own)),
-                "it is the key's");
+            require(!found || (copy.version == 1 && copy.keep().equals(own)), "it is the key's");
           });
     });
   }

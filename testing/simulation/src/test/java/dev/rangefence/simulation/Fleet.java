@@ -13,6 +13,8 @@ import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
@@ -52,10 +54,18 @@ final class Fleet implements AutoCloseable {
       int messagesPerSecond,
       Duration drift) {}
 
-  /** A failed query counts as endlessly slow. */
+  /**
+   * A failed query counts as endlessly slow.
+   *
+   * @param messagesPerQuery reads, their answers, and the messages of leases
+   * @param leaseMessagesPerQuery pings, recalls and the replies to both
+   * @param otherMessagesPerQuery of writes, moves and the servers' upkeep
+   */
   record Figures(
       double localShare,
       double messagesPerQuery,
+      double leaseMessagesPerQuery,
+      double otherMessagesPerQuery,
       double p50Millis,
       double p99Millis,
       double writeP99Millis) {}
@@ -70,6 +80,8 @@ final class Fleet implements AutoCloseable {
   private final List<RangefenceClient> clients;
   private final List<Double> queryMillis = new ArrayList<>();
   private final List<Double> writeMillis = new ArrayList<>();
+  private long readMessages;
+  private long leaseMessages;
 
   Fleet(Shape shape, long seed) {
     Simulate.silenceLogs();
@@ -93,10 +105,21 @@ final class Fleet implements AutoCloseable {
     world.wires().delay("client-*", "cache-*", ofMillis(2));
     world.wires().delay("cache-*", "client-*", ofMillis(2));
     cluster.caches.forEach(name -> world.wires().limit(name, shape.messagesPerSecond()));
+    world.wires().onNext(this::count, () -> {});
     double queries = (double) shape.clients() * shape.queriesPerSecond();
     atRandom(queries, this::query);
     atRandom(queries * KEYS_PER_QUERY / 100, this::write);
     atRandom(shape.servers() / 12.0, () -> admin.move(random.nextLong(), any(cluster.caches)));
+  }
+
+  /** Matches no message, and so sees them all. */
+  private boolean count(Object message) {
+    switch (message) {
+      case Request.Read _, Reply.Answers _, Reply.SharedValue _ -> readMessages++;
+      case Request.Ping _, Reply.Pong _, Reply.Recall _, Request.Recalled _ -> leaseMessages++;
+      default -> {}
+    }
+    return false;
   }
 
   private RangefenceClient client(String name) {
@@ -192,14 +215,18 @@ final class Fleet implements AutoCloseable {
     ToLongFunction<ClientStats> remoteKeys = stats -> stats.revalidated() + stats.sentWhole();
     long local = -sum(ClientStats::local);
     long remote = -sum(remoteKeys);
-    long messages = -world.wires().limitedMessages();
+    long others = -world.wires().limitedMessages();
+    readMessages = 0;
+    leaseMessages = 0;
     world.runFor(time);
     local += sum(ClientStats::local);
     remote += sum(remoteKeys);
-    messages += world.wires().limitedMessages();
+    others += world.wires().limitedMessages() - readMessages - leaseMessages;
     return new Figures(
         (double) local / (local + remote),
-        (double) messages / queryMillis.size(),
+        (double) (readMessages + leaseMessages) / queryMillis.size(),
+        (double) leaseMessages / queryMillis.size(),
+        (double) others / queryMillis.size(),
         percentile(queryMillis, 50),
         percentile(queryMillis, 99),
         percentile(writeMillis, 99));
