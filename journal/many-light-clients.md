@@ -25,3 +25,21 @@ Single runs had suggested that the collector's pauses and read leases made this 
 | In both, 2 to 8% of queries waited 22 to 83 ms on average for a key that was being written, and 0.5 to 2% needed further rounds of 52 ms or more | Each alone is more than the slowest 1% |
 
 So the tail is a queue in each burst, which questions to storage and further rounds then lengthen. Leases did waste messages on keys that begin to be rewritten, which [we counted in simulation](leases-that-save-messages.md#what-ships).
+
+## Where it stands
+
+The same commands at d87a47bd, one run each. That commit also has the thin transport, the rehearsals and the changes for spells and overloads, so these figures say nothing of any one change.
+
+| | Query p99, ms | p50 | Client and servers, µs a query | Client's wake-ups a query | Rate per core |
+|---|---|---|---|---|---|
+| `flash` | 31 (58, 3.3, 6.2) | 0.35 | 333 + 152 | 5.3 | 0.62 |
+| memcached | 4.3 (3.7, 0.5, 6.5) | 0.26 | 191 + 111 | 3.5 | 1 |
+| `revoke` | 6.9 (11, 1.8, 4.6) | 0.38 | 286 + 134 | 5.2 | 0.57 |
+| memcached | 1.6 (1.7, 2.3, 0.8) | 0.24 | 167 + 71 | 3.3 | 1 |
+
+No answer was stale or torn. Loading and warm-up had 2,997 and 1,333 failures, against 1,743 and 28 in the baseline.
+The targets, memcached's p99 plus 2 ms and 0.9 of its rate, are missed. The baseline's profiles suggest where to go on:
+
+- The watchdog's wake-ups, which d87a47bd still has.
+- The compilers, and the first fifteen collections, which move what 80 clients allocated at their start. Pauses in `flash` were still 21 to 144 ms, against 7 to 26 for memcached's client.
+- At a server, finding a key's tenure among 64,000 ranges takes 7% of the loop. The threads for the lease and for moves add 12 to 14%.
