@@ -82,6 +82,7 @@ The burst's p99 is about the same for both systems. We guess that it is a pause 
 | A frame follows one that a full heap has lost (R6) | A flag is set before each send, and cleared only after it | `WireRacesTest`, `OutOfMemoryTest` |
 | An edge comes while its socket is being read | A job that is added while it runs, runs again | `JobsRacesTest` |
 | Bytes arrive in the same read as the welcome | The handshake reads one frame, and passes on the rest | `LoopKindsTest` |
+| The peer closes its session right behind its hello, and Netty frees it. We missed this, and a recorded fault run logged a `NullPointerException` | The hand-over looks first | `HandOverTest` |
 | A record is cut anywhere, damaged, or changes the keys | | `FramingFuzzTest`, with each pair of ciphers |
 | A spare thread cancels a timer that Netty has already begun | The timer looks again under the lock | `LoopKindsTest` |
 

@@ -93,7 +93,7 @@ abstract class Handshake extends ChannelInboundHandlerAdapter implements FrameRe
     Runnable finish =
         () -> {
           try {
-            if (channel.isActive() && !ending.ended()) {
+            if (!hasPeerLeft() && !ending.ended()) {
               finishHandOver(link, direct, open);
             } else {
               ending.end(Ending.BY_PEER);
@@ -108,6 +108,12 @@ abstract class Handshake extends ChannelInboundHandlerAdapter implements FrameRe
     } else {
       channel.eventLoop().execute(finish);
     }
+  }
+
+  /** Netty frees a session as soon as the peer has closed it, which may be before the socket. */
+  private boolean hasPeerLeft() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return !channel.isActive() || (tls != null && tls.engine().isInboundDone());
   }
 
   private void finishHandOver(SocketLink<?> link, boolean direct, Runnable open)
