@@ -26,6 +26,11 @@ class OverloadTrialTest {
         .filteredOn(it -> !it.name().endsWith("ms"))
         .hasSize(3)
         .allMatch(Figure::met);
+    assertThat(figures)
+        .filteredOn(it -> it.name().endsWith("ms"))
+        .satisfiesExactly(
+            polite -> assertThat(polite.value()).isLessThan(700),
+            backlog -> assertThat(backlog.value()).isLessThan(2200));
     assumeThat(figures).allMatch(Figure::met);
   }
 

@@ -25,7 +25,7 @@ public final class WriteGate {
   private static final long MAX_SMALL_BYTES = 8 << 20;
 
   /** A link with less than this open passes that limit, and so gets to its turn beside a flood. */
-  private static final long LIGHT_BYTES = 40 << 10;
+  private static final long LIGHT_BYTES = 64 << 10;
 
   /** Room that is not used by then is given up, so that a stalled client does not keep it. */
   public static final Duration RESERVATION_TERM = Duration.ofSeconds(3);

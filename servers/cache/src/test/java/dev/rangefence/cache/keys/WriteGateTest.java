@@ -33,6 +33,22 @@ class WriteGateTest {
   }
 
   @Test
+  void besideACrowdAWriterOfSmallValuesGetsAsManyBytesAsEachOfThem() {
+    long crowdsRank = new WriteGate.Sender().rankNanos(BYTES, 0);
+    for (int i = 0; i < 300; i++) {
+      assertThat(gate.tryEnter(new WriteGate.Sender(), BYTES)).isTrue();
+    }
+
+    WriteGate.Sender small = new WriteGate.Sender();
+    for (int i = 0; i < 15; i++) {
+      assertThat(gate.tryEnter(small, BYTES / 16)).isTrue();
+      assertThat(small.rankNanos(BYTES / 16, 0)).isLessThan(crowdsRank);
+    }
+    assertThat(gate.tryEnter(small, BYTES / 8)).isFalse();
+    assertThat(small.rankNanos(BYTES / 8, 0)).isGreaterThan(crowdsRank);
+  }
+
+  @Test
   void roomIsKeptForItsWriteAndGivenUpIfThatDoesNotCome() {
     WriteGate.Sender other = new WriteGate.Sender();
     int large = Limits.MAX_BATCH_BYTES;
