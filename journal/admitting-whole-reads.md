@@ -43,3 +43,41 @@ On cold keys, the keys that are sent fell from 17,000 a second to 1,800 by the t
 - Longer pauses for a key that is refused in spite of its permit saved a fifth of the refusals at the onset. But answers in a lasting overload then took over 200 ms.
 - We first set the rig's load at 70% of what a flood gave. That rose from 5,400 queries a second to 15,000 and 22,000, so the kill then met three and four times the load, and 11% and 9% were answered.
   The threads' times show why no order of work would help there. The compiler takes a quarter of each server's tenth of a core, and the loop gets half. By those times a fill in cold code costs about as much as forty hits.
+
+## On real processes
+
+The rig ran before and after this change and [that for writers](turns-for-writers.md), in turns, three times each, on a machine of 32 cores. The host took about a quarter of the CPU in the last pair, so the table has the first two.
+In that pair even the load before the kill was not carried, and only 2% before and 19% after were answered from second 15. Nine servers had a tenth of a core each, and 5,000 queries a second.
+
+| | Before | After |
+|---|---|---|
+| A third killed: answered in seconds 2 to 12 | 0.1%; 0.1% | 14%; 4% |
+| In seconds 15 to 25 | 36%; 33% | All; all |
+| The 15 s after all nodes stood still for 10 s | 0.2%; 1.7% | 5%; 0.4% |
+| A flood of hits straight after that, queries a second | 1,465; 9,643 | 4,635; 2,407 |
+| A flood of misses that no cache can hold, with storage the limit, queries a second | 1,676; 1,581 | 1,847; 1,518 |
+| No overload, 20,000 queries and 500 writes of 20 KB a second: cores of three servers | 0.60; 0.60 | 0.61; 0.60 |
+| Cores of the clients | 0.48; 0.44 | 0.44; 0.43 |
+| Query p99, ms | 39; 5.8 | 5.4; 5.2 |
+
+So the kill's first target is missed there, and the stall is no better. With three cores for the nine servers, in one run, the stall was over 5 s after its end and the kill failed no query.
+
+## Why a starved cluster outlasts a stall, which is open
+
+We printed one run's counts for every other second. It took 25 s to recover, and no lease expired.
+
+- During the stall the clients used 1.8 cores. In the 12 s after it the servers took up 170,000 keys in the seconds that we printed, while the clients wanted 300,000. But under a third were hits, and 6 queries were answered.
+- The servers then shed 16,000 to 29,000 keys a second for 8 s, in the end while they were asked for only 3,500. Those readers had waited inside them, and had long left.
+- One server was emptied for being unfit, which added its keys to the misses.
+
+By reading, this is how the keys got there. A key whose server is silent goes to the next, and stops counting against the limit on backups when that is silent too. So each server's sockets hold a copy, whose timeout starts only on arrival.
+And attempts that waited for any server all go to the first link that opens, whose window starts at its largest. A backup's read is many times dearer than a hit, and the simulation does not price that.
+
+We would next start a new link's window small, hold a key back while its backup's window is full, and send none to a second backup while most servers are silent. None of that is tried.
+
+## Also left
+
+- The first kill's 3 s took 2.5 s in the last test run, and has gained no slack. A term of 1.6 s for servers would give 400 ms. But hits would stop that much sooner with no controller, which is the wrong way for a starved cluster, so we did not build it.
+- `verify cold-keys` kept 96 to 118% of storage's capacity in its four episodes, on both stores. On PostgreSQL, `large` failed in our one run: 1 of 100 light writes was refused, and their p99 was 5.3 s.
+  The likely cause is the first window of 128 reads for each server, which at 20 KB is 1.5 s of the throttled link that commits share.
+- The product has about 400 lines more than before, where we had wanted fewer.

@@ -101,7 +101,7 @@ The window had the opposite fault: in an outage it falls to one read, and those 
 ## What is left
 
 - Clients sent each key of a flood up to six times, until they [held back whole reads](admitting-whole-reads.md). The rig's cache servers spent most of their three cores on refusals.
-- The window also governs reads from PostgreSQL, but no run shows that it ends a collapse there. In our one try the database had 0.2 of a core, and could not carry the writes and moves even before the flood.
+- The window also governs reads from PostgreSQL, where `verify cold-keys` [has since run](admitting-whole-reads.md#also-left) with a throttled link. In our one try with too little CPU, the database had 0.2 of a core, and could not carry the writes and moves even before the flood.
   During the flood no query was answered, a tenth of the light writes committed, and 2% of the hits failed. We have no run of the old code to compare.
 - The cost to hits is not settled. A request has six more bytes, and its client reads the clock once more. On cores that other work shared, a closed loop gave 250, 270 and 263 thousand queries a second before, and 252, 136 and 210 after.
 - PostgreSQL is not told a read's timeout. Its queue is in the cache server, where the window bounds it.

@@ -20,6 +20,20 @@ In the same simulation no light write then failed, goodput was 102%, and no outc
 | What delay does it aim at? | A fixed one; or **60 ms over twice that of a write with no queue** | A fixed aim would starve a distant or slow disk, which commits large batches as quickly as small ones |
 | When is a write refused? | **After 500 ms, if the group commits others** | A group that commits nothing is out. Calling that overload would close the client's window for the whole link |
 
+## On real processes
+
+Three storage nodes shared 0.6 of a core, and 40 clients offered 25,000 small writes a second. Three runs each, in turns. The host was busy in the last pair.
+
+| | Before | After |
+|---|---|---|
+| Light writes that failed, of about 200 | 60; 18; 80 | None |
+| Their p99, s | 7.0; 6.8; 7.7 | 0.75; 1.4; 0.68 |
+| The flood's commits a second | 5,537; 11,715; 4,662 | 4,093; 3,938; 3,724 |
+| Its unknown outcomes | 300 or more; 41 or more; not recorded | None |
+
+So the flood pays a fifth to two thirds of its goodput there. We take it that seconds of queue made larger batches, which a starved node commits more cheaply. A higher floor for the window should buy that back with the light writer's time; we did not try it.
+With 16 cores, `verify surplus` committed 99% of its capacity at four times that load, and the light writer's p99 was 134 ms, or 261 ms beside 600 clients. With 12 cores of a busy machine those were 68%, 257 ms and 224 ms.
+
 ## Wrong guesses
 
 - **That the store's own window could go.** A write in doubt is resent, and only the store knows that the first copy is still in a connection's buffers. `StorageStoriesTest` failed at once. It stays as `SendWindow`, so writes still pass two windows.
