@@ -60,6 +60,10 @@ Then on real processes, with three storage nodes and three controllers on three 
 
 The rest beat both of its neighbours in nine turns of ten. With six cores for storage, no variant could be told from another.
 
+On a quiet machine of 32 cores, with the thin transport and 30,000 objects, we alternated builds with and without both changes and [the client's rehearsal](warming-a-client-up.md).
+Without them the spell's p99 was 5.0, 3.8, 5.4, 5.3 and 5.8 ms, and 44 on a stalled host. With them it was 4.4, 6.9, 4.9, 4.0, 3.9 and 4.0, and its writes' p99 was 8.9 to 13 ms against 6.6 to 9.5.
+So beside quick storage the gain is within the noise. Against memcached's earlier 2.6 ms, the median of 4.2 misses the target of 3.9.
+
 ### The rest between commits
 
 When storage is slow, each commit of a hot key ends with the next already queued, so the key is never a hit. Now the queued write waits while the readers of the last commit confirm their snapshots.

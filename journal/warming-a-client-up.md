@@ -1,6 +1,6 @@
 # A client warms up in `ready()`
 
-Status: current.
+Status: current. Links open by default. The rehearsal is off unless `warmUp` is set.
 
 ## The problem
 
@@ -31,9 +31,26 @@ One cluster of 40 servers, and a new process on four cores for each figure, at 4
 
 A warm client needs 0.8 cores, so compilers are still at work. The application's own code is cold too, as is the benchmark's, which is why memcached's client misses the aim of 10 ms as well.
 
+## Why the rehearsal is off by default
+
+On a quiet machine of 32 cores, with the thin transport, we alternated two builds on `bench app-server --tls --quick` with 30,000 objects and 33 s of warm-up.
+They also differed in [the two changes for spells](spells-of-writes.md), which should not touch these phases. Times are in ms.
+
+| | No warm-up | Links and a rehearsal |
+|---|---|---|
+| First 2 s: p99 | 627; 676; 725 | 224; 100; 89 |
+| First 2 s: p50 | 119; 35; 112 | 0.67; 0.71; 0.75 |
+| Steady p99, the median of five turns of 0.5 s | 1.5; 1.3; 1.6 | 1.7; 3.8; 2.4 |
+| In further runs, with 10 s of steady load: p99 | 1.45; 1.51; and 9.2 on a stalled host | 1.58; 1.62; 1.49 |
+| Queries/s per core | 1,695; 1,712 | 1,641; 1,657; 1,683 |
+| Each burst's p99 | 5.7 to 16 | 12 to 85 |
+
+No operation failed in either. The rehearsed client uses about 6% more CPU most of a minute later. We guess that its code was compiled for the rehearsal's profile, and did not trace it.
+A lasting cost to the main job outweighs two seconds, so we took back the default that we had first chosen. Links alone were timed only in the single run above.
+
 ## What it costs
 
-- `ready()` takes about 2 s longer, and 3 s at most. Only a JVM's first client rehearses. Later ones only open their links.
+- With a rehearsal, `ready()` takes about 2 s longer, and 3 s at most. Only a JVM's first client rehearses. Later ones only open their links.
 - Up to eight servers send 350 MB in all, which is what such a client reads in a second. At most eight calls are open, so a busy server slows the rehearsal, and not the reverse.
 - Servers of 0.3.2 have no stand-in. The rehearsal then ends after a second.
 - Commands never call `ready()`, and the fault tests turn the warm-up off, so it costs CI next to nothing.
