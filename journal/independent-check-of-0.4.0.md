@@ -2,6 +2,7 @@
 
 The checks were written from the design and the manual, apart from the code, and all judgements are model-labelled.
 They ran on one machine, as real processes. The scripts were rough and are not kept, so this entry says what each did.
+[A second check](#a-second-check) covers what came after f7df50ab.
 
 ## What is promised, and what checked it
 
@@ -73,7 +74,7 @@ These ran on 8ad95ad0 or 758d7f9b, but for the two older directory dumps and the
 
 - After all nodes are killed at once, reads of the busiest application ended up to 3.7 s after their 5 s timeout. 0.3.2 does the same under that load (115 calls, up to 3.3 s). The other processes were on time.
   Eleven JVMs were starting on five cores, and that application had thousands of threads waiting. The cause was not found.
-- The rollback of every machine still rests on the wall clock, unless the operator runs `relabel`. The manual says so.
+- The rollback of every machine still rests on the wall clock, unless the operator runs `relabel`. The manual says so. (Outdated: logs now know their ancestry.)
 
 ## Are the changed tests as strict?
 
@@ -84,3 +85,66 @@ Three expectations are weaker, each because its promise has changed:
   In the other two, each server must keep a quarter of its hits a second.
 - The gateway's tests of guessed resends went with the guesses. Users with plain writes have no such protection now.
 - The tests of closing a live cluster went, since none can be closed.
+
+## A second check
+
+It covers leased listings, copies in slabs, followers, the thin transport, the new flow control, ancestry, and the clients for Python and Node. It found no stale read, lost write or wrong byte.
+
+### What is newly promised, and what checked it
+
+| Promise | Check |
+|---|---|
+| A write under a prefix ends its leased listing (R7) | Recorded runs repeat a permission check until it can be leased, have a client change the group, and check again at once |
+| `listAll`, listings with values, and steps side by side see one instant | Recorded runs. All that a spoiled run was shown counts as a read too. Apart from those, one key moved between the first and last pages of 3,001 keys, and each of 731 listings had it once |
+| A follower never takes the older request's answer (R8) | Recorded runs write a large key beside eight reads of it, and begin a ninth when the write has ended |
+| Copies and links give whole values | The stress test below |
+| `RF.READ`, `RF.STEP` and `RF.BATCH` keep the five promises, and the two clients name each outcome rightly | Both clients are in every recorded run, while the gateway is paused and killed. Node has a pool and a single connection |
+| A user with a prefix gets no other key | Seven kinds of read, one with another user's token, and four kinds of batch were refused. So was the second step of a user who was removed after the first |
+| A gateway lasts under large reads | 32 threads read values of 20 KB, 1 MiB and 16 MiB. Of the last kind, 14 of 66 reads timed out in one of two runs, on shared cores |
+| Ancestry causes no needless outage | Two or three storage nodes were killed ten times under writes, and five times one came back on an older disk. Writes resumed in 5 to 13 s, and none was lost. Two disks of an abandoned history stopped the group, and undid nothing |
+| Data of every release opens whole | The folders and databases of all three releases opened on 00fc8fae, with every value and version. The two backups were restored on d87a47bd. Exports, dumps and `recover` were not tried again |
+
+### Recorded runs
+
+They were made as in the first check, on four or five cores of their own. No run had a wrong answer, or a range that was out for 30 s.
+
+| Commit | Store | Reads answered | Writes committed | Among the faults |
+|---|---|---|---|---|
+| 3229e37e | storage nodes | 182,354 | 17,877 | All nodes killed |
+| 3229e37e | PostgreSQL | 186,377 | 16,762 | A crash of the database |
+| 2553e894 | storage nodes | 92,818 | 16,297 | Clients paused and cut off, beside a hot key |
+| d87a47bd | storage nodes | 170,314 | 31,220 | Drains within one zone. The logs do not show whether a vote was swapped |
+| d87a47bd | PostgreSQL | 144,108 | 30,553 | The gateway, an owner and the database killed together |
+| 00fc8fae | storage nodes | 150,768 | 28,007 | An orderly stop, a wiped storage disk, all nodes killed |
+| 00fc8fae | PostgreSQL | 144,610 | 13,087 | The controllers paused for 12 s |
+| 00fc8fae | storage nodes | 146,856 | 13,019 | 12 writes stalled for 90 s over three moves. Storage refused each |
+
+The checker gave the right verdict on 30 planted stories, 27 of them false, before its time ran out with four to go. Two bugs were also planted in the product, to learn whether the load reaches the new rules:
+an owner that recalls no listing, and a follower that takes the older answer. A recorded run showed each as a stale read.
+
+### The stress test
+
+A client wakes a spare thread only once six jobs wait, which three servers seldom cause. So another program read from twelve servers, with the optimizing compiler on, and checked every byte, freshness and instant at once.
+One client had 3 MiB for copies. Callbacks slept, clients were closed with reads open, and an allocation of nearly the whole heap failed every few seconds. Servers were killed and paused, the application was paused, and ranges moved.
+
+Five runs checked 522,807 reads, of which 61,699 ended on spare threads. They used BoringSSL, the JDK's TLS set to change keys every 4 MiB, no TLS, and NIO. None had a wrong answer or left a thread behind, and the program caught the planted follower.
+
+### A full heap
+
+One script fills an application's heap while another process revokes its leased keys. It gave no verdict on f7df50ab or later, since its own main thread ran out of memory, after 5 to 80 rounds.
+It was adapted to play eleven rounds in each of eight processes, and to count failed reads, which it had taken for fresh ones. On d87a47bd, all 352 reads were then answered, and none was stale.
+A client that is closed after a full heap can take seconds to close, and leaves about 130 KiB behind, where f7df50ab left 45. With no full heap, 176 closed clients left nothing.
+
+### Found
+
+- A TLS peer that closed during the handshake's last step caused a `NullPointerException` in the log. It is fixed in 00fc8fae.
+- Late timeouts are still open, and need no crash of all nodes: the busiest application's reads also ended 2.1 s after their timeout in a storm of lesser faults.
+- With an owner cut off, the slowest read of a Java client took 0.6 s, where promises.md says 250 ms. The cores were busy, and the older build was not timed.
+
+### Changed tests
+
+Each test, scenario, model and audit check that lost lines was compared with its successor. `ClientRacesTest` had come to compare one byte of a value, and compares all again. These are weaker than before:
+
+- `FanOutTest.quietLinks` failed at 14.27 messages a query, against 14. That limit now only aborts the test, and the hard limits on its parts add up to 15.
+- The write flood of the new `OverloadTrialTest` missed two of its five targets, and those two now only abort it.
+- `audit/run --contended` counts as exercised once any read has taken a second round. That does not show that a write was paused (S5).
