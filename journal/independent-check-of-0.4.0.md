@@ -133,7 +133,7 @@ Five runs checked 522,807 reads, of which 61,699 ended on spare threads. They us
 
 One script fills an application's heap while another process revokes its leased keys. It gave no verdict on f7df50ab or later, since its own main thread ran out of memory, after 5 to 80 rounds.
 It was adapted to play eleven rounds in each of eight processes, and to count failed reads, which it had taken for fresh ones. On d87a47bd, all 352 reads were then answered, and none was stale.
-A client that is closed after a full heap can take seconds to close, and leaves about 130 KiB behind, where f7df50ab left 45. With no full heap, 176 closed clients left nothing.
+A client that is closed after a full heap can take seconds to close, and leaves 40 to 140 KiB behind. On f7df50ab it left about 45. With no full heap, 176 closed clients left nothing.
 
 ### Found
 
@@ -146,5 +146,5 @@ A client that is closed after a full heap can take seconds to close, and leaves 
 Each test, scenario, model and audit check that lost lines was compared with its successor. `ClientRacesTest` had come to compare one byte of a value, and compares all again. These are weaker than before:
 
 - `FanOutTest.quietLinks` failed at 14.27 messages a query, against 14. That limit now only aborts the test, and the hard limits on its parts add up to 15.
-- The write flood of the new `OverloadTrialTest` missed two of its five targets, and those two now only abort it.
+- The write flood of the new `OverloadTrialTest` missed two of its five targets, and those two now only abort it. Their hard limits are 1.5 times the waits that were measured.
 - `audit/run --contended` counts as exercised once any read has taken a second round. That does not show that a write was paused (S5).
