@@ -52,8 +52,9 @@ In the first row a quiet link had often never asked, so the request now says whe
 | A key three times too hot for its owner, which stalls for 1 s: p99 in ms 5 s later | About 800, for good | 3 to 4, in 12 seeds |
 
 That first test required under 14 messages of all kinds, and later failed with 14.27. Six seeds gave 13.4 to 14.4, and 13.1 to 14.1 with either of two recent changes to leases undone.
-Over a third were the servers' upkeep and the moves, whose number is random and explained most of the spread. So it now has three limits: 9 for reads and leases, 0.5 for leases alone, and 6 for the rest.
-Those add up to more than 14, so the old limit stays as a known issue. Lowering reads per version at each recall may account for 0.16 of it, by the means of those seeds.
+Over a third were the servers' upkeep and the moves, whose number is random and explained most of the spread. So we first gave it three limits instead: 9 for reads and leases, 0.5 for leases alone, and 6 for the rest.
+A model that reviewed this saw that they add up to 15. So the limit of 14 is back beside them, and [the client's two changes](leases-that-save-messages.md) are out.
+On the test's seed, reads and leases then take 8.56 messages in place of 8.86, and the total is 13.38. With only the lowering of reads per version undone, they take 8.57, and the total is 14.08. So the total does rest partly on chance.
 
 On real processes, 32 clients read `catalog` from 20 cache servers on one 8-core virtual machine, with 100 moves a minute. One run each, of three steps of 15 s:
 

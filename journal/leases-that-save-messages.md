@@ -56,6 +56,8 @@ In the other rows the key is too seldom read, or too seldom or too often written
 With four reads a second and a write each 200 ms, recalls fell from 2,187 to 642. The worst excess over no copies fell from 35% to 13%. Most of the rest is the one recall that ends a quiet time, whose savings these 4 s leave out.
 Four rows got 1 to 11% worse, where a lease just pays and an unlucky version now ends it.
 
+**Only the third change ships.** The first two (9a7e72c8) [cost messages on quiet links](leases-on-quiet-links.md), and no run on real processes had shown their gain. The third has not been counted by itself, so the worst excess lies somewhere up to 35%.
+
 So we did not port `RewrittenKeys`. It bounds the excess at 20%, needs two tables at the owner, and makes a busy client ask five times after each write, which is just when a hot key's owner is swamped.
 
 A key with 32 holders or more does get a table of its own. A lease's id now has the upper half of its key's position, for 8 bytes more, so a move recalls only its own range.

@@ -194,8 +194,7 @@ class ReadLeasesTest {
   @Test
   void aLeaseCountsFromTheRequestNotFromItsLateReply() {
     world.runFor(ofMillis(100));
-    read(KEY); // These earn the ping.
-    read(KEY);
+    read(KEY); // This earns the ping.
     world.wires().holdAt("a", "app", Reply.Pong.class::isInstance);
     world.runUntil(() -> cluster.heard(Request.Ping.class).count() == 1, ofSeconds(1));
     world.runFor(ofMillis(150));
@@ -400,35 +399,6 @@ class ReadLeasesTest {
       read(fresh);
     }
     assertThat(client.getAsync(fresh)).isCompletedWithValue(Versioned.ABSENT);
-  }
-
-  @Test
-  void aMuchReadKeyThatBeginsToBeRewrittenIsLeasedInVainOnlyOnce() {
-    for (int version = 0; version < 10; version++) {
-      changeAndRead(1);
-      for (int i = 0; i < 60; i++) {
-        read(KEY);
-      }
-    }
-    cluster.heard.clear();
-    changeAndRead(20);
-
-    assertThat(cluster.heard(Request.Read.class))
-        .filteredOn(read -> read.asks().wantsLease(0))
-        .hasSize(1);
-  }
-
-  @Test
-  void pingsUseUpAtMostHalfOfWhatLeasesSave() {
-    for (int i = 0; i < 100; i++) {
-      read(KEY);
-      world.runFor(ofMillis(230));
-    }
-
-    long onOpening = 1;
-    assertThat(client.stats().local()).isGreaterThan(50);
-    assertThat(cluster.heard(Request.Ping.class).count() - onOpening)
-        .isLessThanOrEqualTo(client.stats().local() / 2);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.rangefence.simulation.Fleet.Figures;
 import dev.rangefence.simulation.Fleet.Shape;
@@ -32,9 +31,7 @@ class FanOutTest {
       assertThat(figures.messagesPerQuery()).isLessThan(9);
       assertThat(figures.leaseMessagesPerQuery()).isLessThan(0.5);
       assertThat(figures.otherMessagesPerQuery()).isLessThan(6);
-      assumeThat(figures.messagesPerQuery() + figures.otherMessagesPerQuery())
-          .as("a known issue: all messages together")
-          .isLessThan(14);
+      assertThat(figures.messagesPerQuery() + figures.otherMessagesPerQuery()).isLessThan(14);
     }
   }
 

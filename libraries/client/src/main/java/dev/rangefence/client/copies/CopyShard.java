@@ -162,10 +162,7 @@ public final class CopyShard {
     return false;
   }
 
-  /**
-   * Takes the lease off every copy with this hash, and returns how many had one. The next version
-   * is expected to get no more reads than this one, so a lease that did not pay is not taken again.
-   */
+  /** Takes the lease off every copy with this hash, and returns how many had one. */
   int endLeases(int hash) {
     int ended = 0;
     for (int slot = slots.seek(hash, slots.home(hash));
@@ -175,8 +172,6 @@ public final class CopyShard {
         long stamp = lock.writeLock();
         cells.setTerm(slots.cell(slot), LeaseTerms.NONE);
         lock.unlockWrite(stamp);
-        float expected = cells.readsPerVersion(slots.cell(slot));
-        cells.setReadsPerVersion(slots.cell(slot), Math.min(expected, slots.reads(slot)));
         ended++;
       }
     }

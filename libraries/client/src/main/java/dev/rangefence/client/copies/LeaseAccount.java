@@ -19,15 +19,11 @@ public final class LeaseAccount {
   private static final int MESSAGE = 16;
 
   private static final int LIMIT = 64 * MESSAGE;
-
-  /** So pings use up at most half of the messages that leases save. */
-  private static final int QUERIES_PER_PING = 2;
-
-  private static final int MAX_QUERIES = 256 * QUERIES_PER_PING;
+  private static final int MAX_PINGS = 256;
   private static final int KEYS_PER_SAMPLE = 256;
 
   private int balance = LIMIT / 4;
-  private int queriesAtHome;
+  private int pings;
 
   /** What it saves to take one key out of its request. */
   private int keyWorth = 1;
@@ -50,8 +46,8 @@ public final class LeaseAccount {
     if (keys > 0 && balance < LIMIT) {
       balance = Math.min(LIMIT, balance + keys * keyWorth + (wholeQuery ? MESSAGE : 0));
     }
-    if (keys > 0 && wholeQuery && queriesAtHome < MAX_QUERIES) {
-      queriesAtHome++;
+    if (keys > 0 && wholeQuery && pings < MAX_PINGS) {
+      pings++;
     }
   }
 
@@ -63,11 +59,11 @@ public final class LeaseAccount {
     return balance < 0;
   }
 
-  /** Allows a ping if enough queries have stayed at home. */
+  /** Allows one ping for each query that has stayed at home. */
   public boolean takePing() {
-    boolean earned = queriesAtHome >= QUERIES_PER_PING;
+    boolean earned = pings > 0;
     if (earned) {
-      queriesAtHome -= QUERIES_PER_PING;
+      pings--;
     }
     return earned;
   }
