@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A fixed number of real loops, each a daemon thread that also does its links' I/O. */
 public final class Loops implements AutoCloseable {
   /** With more, they would only wait for the loop's lock. */
-  private static final int MAX_SPARES = 3;
+  private static final int MAX_SPARES = Integer.getInteger("lab.spares", 3);
 
   private final EventLoopGroup group;
   private final List<Loop> loops;

@@ -122,7 +122,7 @@ abstract class Handshake extends ChannelInboundHandlerAdapter implements FrameRe
       }
       channel.pipeline().remove(this);
       if (!ending.ended()) {
-        link.attach(direct ? NativeSocket.of(channel) : new ChannelSocket(channel), cipher);
+        link.attach(Boolean.getBoolean("lab.nio") ? new NioSocket(channel) : direct ? NativeSocket.of(channel) : new ChannelSocket(channel), cipher);
         link.begin(open, plain);
       } else if (cipher != null) {
         cipher.release();
@@ -139,7 +139,7 @@ abstract class Handshake extends ChannelInboundHandlerAdapter implements FrameRe
     }
     SSLEngine engine = ReferenceCountUtil.retain(tls.engine());
     channel.pipeline().remove(tls);
-    return direct && engine instanceof ReferenceCountedOpenSslEngine boring
+    return direct && !Boolean.getBoolean("lab.engine") && engine instanceof ReferenceCountedOpenSslEngine boring
         ? new NativeCipher(boring)
         : new EngineCipher(engine);
   }

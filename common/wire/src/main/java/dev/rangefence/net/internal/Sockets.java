@@ -33,7 +33,7 @@ import java.util.function.Consumer;
 public final class Sockets {
   static final int HIGH_WATER_BYTES = 2 << 20;
 
-  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final boolean EPOLL = Epoll.isAvailable() && !Boolean.getBoolean("lab.nio");
   private static final boolean NETTY_4_2 =
       EventLoopGroup.class.getResource("IoEventLoop.class") != null;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
@@ -55,7 +55,7 @@ public final class Sockets {
 
   /** Whether links on this loop get a {@link NativeSocket}. */
   static boolean isNative(EventLoop loop) {
-    return EPOLL && loop instanceof Crew.Driver;
+    return (EPOLL || Boolean.getBoolean("lab.nio")) && !Boolean.getBoolean("lab.channel") && loop instanceof Crew.Driver;
   }
 
   /** Where a direct buffer's memory begins, until it next grows. Only where epoll is. */

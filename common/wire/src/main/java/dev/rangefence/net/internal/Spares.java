@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spares {
   /** Waking a thread costs as much as three jobs. See journal/a-thin-transport.md. */
-  private static final int JOBS_FOR_EACH = 6;
+  private static final int JOBS_FOR_EACH = Integer.getInteger("lab.jobs", 6);
 
   private final Jobs jobs;
   private final ThreadFactory threads;
