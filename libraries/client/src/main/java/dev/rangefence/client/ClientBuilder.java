@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import dev.rangefence.client.copies.SlabPool;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Network;
@@ -30,6 +31,7 @@ public final class ClientBuilder {
 
   /** Compiled code serves all of a JVM's clients, so only the first rehearses. */
   private static @Nullable CompletableFuture<Void> rehearsal;
+  private static final SlabPool SLABS = new SlabPool(Runtime.getRuntime().maxMemory());
 
   private final List<Address> seeds;
   private Identity identity = Identity.client("client");
@@ -207,6 +209,7 @@ public final class ClientBuilder {
         writeTimeout,
         copies,
         copyMemoryBytes / clients,
+        loop == null || loop.runsByItself() ? SLABS : new SlabPool(1 << 30),
         readMemoryBytes / clients,
         new SecureRandom().nextLong(),
         new WarmUp.Plan(

@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import dev.rangefence.client.copies.SlabPool;
 import dev.rangefence.core.Address;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ record ClientSettings(
     Duration writeTimeout,
     Copies copies,
     long copyMemoryBytes,
+    SlabPool slabs,
     long maxGatheredBytes,
     long pageSecret,
     WarmUp.Plan warmUp) {}

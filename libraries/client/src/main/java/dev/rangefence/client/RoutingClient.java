@@ -103,7 +103,7 @@ final class RoutingClient implements RangefenceClient {
     this.afterClose = afterClose;
     this.sharing = sharing;
     this.closing = new Closing(loop, family, settings.writeTimeout());
-    this.copies = new CopyTable(settings.copies(), settings.copyMemoryBytes());
+    this.copies = new CopyTable(settings.copies(), settings.copyMemoryBytes(), settings.slabs());
     this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
     this.retries = new Retries(loop);
     this.router =
@@ -425,6 +425,7 @@ final class RoutingClient implements RangefenceClient {
           operations.failAll(Failure.CLOSED);
           detours.close();
           router.close();
+          copies.dropAll();
         });
     closing.then(afterClose);
   }

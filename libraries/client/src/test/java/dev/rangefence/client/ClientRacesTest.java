@@ -2,6 +2,10 @@ package dev.rangefence.client;
 
 import static dev.rangefence.testkit.Races.require;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.rangefence.client.copies.StoredValues;
+import dev.rangefence.client.copies.SlabPool;
 import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.CopyShard;
 import dev.rangefence.client.copies.CopyTable;
@@ -24,26 +28,29 @@ import org.junit.jupiter.api.Test;
 final class ClientRacesTest {
   private static final Key KEY = Key.of("key");
 
-  /** It takes over the other's cell. */
+  /** It takes over the other's cell, and its place in the slabs. */
   private static final Key SUCCESSOR = Key.of("yek");
 
-  @Test
-  void aCopyIsNeverTakenForAnotherKeys() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 600_000})
+  void aCopyIsNeverTakenForAnotherKeys(int bytes) {
+    Bytes own = Bytes.utf8("a".repeat(bytes));
+    Bytes others = Bytes.utf8("b".repeat(bytes));
     Races.explore(() -> {
-      CopyShard shard = Races.shared(new CopyShard(new LeaseTerms()));
+      StoredValues values = new StoredValues(new SlabPool(1 << 20), 1 << 16);
+      CopyShard shard = Races.shared(new CopyShard(new LeaseTerms(), values));
       LeaseTerm term = new LeaseTerm(10, 10);
-      Bytes own = Bytes.utf8("a");
       int slot = shard.add(KEY, 1, own, 0);
       shard.lease(slot, KEY, term, 0, 0);
       Races.run(
           () -> {
             shard.remove(slot);
-            shard.lease(shard.add(SUCCESSOR, 2, Bytes.utf8("b"), 0), SUCCESSOR, term, 0, 0);
+            shard.lease(shard.add(SUCCESSOR, 2, others, 0), SUCCESSOR, term, 0, 0);
           },
           () -> {
             Copy copy = new Copy();
             boolean found = shard.findLeased(KEY, slot, 0, 0, false, 1, copy);
-            require(!found || (copy.version == 1 && copy.keep().equals(own)), "it is the key's");
+            require(!found || (copy.version == 1 && copy.keep().asBuffer().get() == 'a'), "it is the key's");
           });
     });
   }
@@ -51,16 +58,16 @@ final class ClientRacesTest {
   @Test
   void aLeasedHitIsNeverOlderThanAWriteThatFollowedItsRecall() {
     Races.explore(() -> {
-      CopyTable table = Races.shared(new CopyTable(Copies.BOTH, 1 << 16));
+      CopyTable table = Races.shared(new CopyTable(Copies.BOTH, 1 << 16, new SlabPool(0)));
       LeaseTerm term = new LeaseTerm(10, 10);
       Source source = new Source(1, 1);
       AtomicLong committed = Races.shared(new AtomicLong(1));
-      table.learn(KEY, 1, Bytes.EMPTY, false, 0, 0, source, term, new Copy());
+      table.learn(KEY, 1, Bytes.EMPTY, 0, 0, source, term, new Copy());
       Races.run(
           () -> {
             table.recall(KEY.hashCode());
             committed.set(2);
-            table.learn(KEY, 2, Bytes.EMPTY, false, 0, 0, source, term, new Copy());
+            table.learn(KEY, 2, Bytes.EMPTY, 0, 0, source, term, new Copy());
           },
           () -> {
             long atLeast = committed.get();

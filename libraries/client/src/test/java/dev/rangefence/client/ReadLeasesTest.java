@@ -276,6 +276,19 @@ class ReadLeasesTest {
   }
 
   @Test
+  void aLargeCopyThatLeavesWhileItsVersionIsBeingConfirmedIsFetchedAgain() {
+    RangefenceClient small = cluster.client(builder -> builder.copyMemoryBytes(64 << 10));
+    List<Key> keys = List.of(Key.of("leaving"), Key.of("sought")); // Answered backwards.
+    keys.forEach(key -> cluster.set(key, key.toUtf8().repeat(6000)));
+    world.await(small.getAsync(keys.get(0)));
+    cluster.offersLeases = true;
+
+    assertThat(world.await(small.getAllAsync(keys)))
+        .isEqualTo(keys.stream().map(cluster::get).toList());
+    assertThat(small.stats().sentWhole()).isEqualTo(3);
+  }
+
+  @Test
   void aSuspendedMachineFindsOutByTheWallClock() {
     cluster.app.suspend();
     world.runFor(ofSeconds(60));

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.client.copies.SlabPool;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
@@ -509,6 +510,7 @@ class ReadsTest {
             ofSeconds(5),
             Copies.NONE,
             0,
+            new SlabPool(0),
             10,
             0,
             WarmUp.Plan.NONE);

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * What {@link CopyTable} holds for one key: a version and its value, or its absence. The caller
  * brings one along and has it filled, so that finding a hit allocates nothing.
  *
- * <p>A small or {@linkplain ReusableValue reusable} value is only lent: it lies in the table's own
- * memory, which the loop reuses.
+ * <p>A small value is only lent: it lies in the table's own memory, which the loop reuses. A large
+ * one is only named, unless it was found leased.
  */
 public final class Copy {
   /** 0 if the key has no value. */
@@ -37,44 +37,24 @@ public final class Copy {
   private int offset;
   private int length;
 
-  private @Nullable ReusableValue reusable;
+  /** Null if the value is small. */
+  @Nullable StoredValue stored;
 
-  void hold(Payload large) {
-    if (large instanceof ReusableValue value) {
-      borrow(value.array, 0, value.length());
-      reusable = value;
-    } else {
-      own = (Bytes) large;
-    }
+  void hold(Bytes value) {
+    own = value;
   }
 
   void borrow(byte[] from, int at, int bytes) {
     own = null;
-    reusable = null;
+    stored = null;
     lender = from;
     offset = at;
     length = bytes;
   }
 
-  /** Null if the value is lent. */
-  public @Nullable Bytes shared() {
-    return own;
-  }
-
-  /** The value, for a request that offers its version. The reply must {@link #endOffer} it. */
+  /** The value, for a request that offers its version. See {@link CopyTable#confirmed}. */
   public Payload offer() {
-    if (own != null || reusable == null) {
-      return keep();
-    }
-    reusable.offers++;
-    return reusable;
-  }
-
-  /** The value is now only lent, until the table next learns something. */
-  public static void endOffer(@Nullable Payload offered) {
-    if (offered instanceof ReusableValue value) {
-      value.offers--;
-    }
+    return stored != null ? stored : keep();
   }
 
   /** The value, for keeping. */

@@ -11,13 +11,13 @@ import java.util.Arrays;
 
 /**
  * Copies, side by side in one array. A <em>cell</em> has a header, the key, and the value if that
- * is small. Cells are reused, so the collector never has a copy to trace or to move.
+ * is small, or else its {@link StoredValue}. Cells are reused, so the collector never has a copy to trace or to move.
  *
  * <p>The array does not grow. When it is full, or has too many gaps, {@link CopyShard} moves the
  * cells to another.
  */
 final class CopyCells {
-  /** A larger value has an array of its own, which readers share, as copying it would cost more. */
+  /** A larger value lies in the {@link Slabs}. */
   static final int MAX_SMALL_BYTES = 1024;
 
   /** Cells are placed and measured in these. */
@@ -37,6 +37,12 @@ final class CopyCells {
   private static final int VALUE_LENGTH = 30;
   private static final int READS_PER_VERSION = 32;
   private static final int KEY = 33;
+
+  // What follows the key in place of a large value.
+  private static final int SERIAL = 0;
+  private static final int ADDRESS = 8;
+  private static final int STORED_LENGTH = 12;
+  private static final int STORED_BYTES = 16;
 
   /** In place of the length of a value that is not in its cell. */
   private static final short LARGE = -1;
@@ -64,7 +70,7 @@ final class CopyCells {
   }
 
   static int wordsFor(int keyBytes, int valueBytes) {
-    int inCell = valueBytes <= MAX_SMALL_BYTES ? valueBytes : 0;
+    int inCell = valueBytes <= MAX_SMALL_BYTES ? valueBytes : STORED_BYTES;
     return (KEY + keyBytes + inCell + WORD_BYTES - 1) / WORD_BYTES;
   }
 
@@ -95,7 +101,7 @@ final class CopyCells {
     return end - words;
   }
 
-  /** Makes a cell with no lease, if it {@link #hasRoom}. */
+  /** Makes a cell with no lease, if it {@link #hasRoom}. A large value needs {@link #setStored}. */
   int add(Key key, long version, Payload value) {
     boolean small = value.length() <= MAX_SMALL_BYTES;
     int cell = take(wordsFor(key.length(), value.length()));
@@ -131,16 +137,36 @@ final class CopyCells {
   }
 
   private int words(int cell) {
-    return wordsFor(keyLength(cell), Math.max(0, valueLength(cell)));
+    return wordsFor(keyLength(cell), valueLength(cell));
+  }
+
+  private int valueAt(int cell) {
+    return cell * WORD_BYTES + KEY + keyLength(cell);
+  }
+
+  private boolean isLarge(int cell) {
+    return numbers.getShort(cell * WORD_BYTES + VALUE_LENGTH) == LARGE;
+  }
+
+  void setStored(int cell, long serial, int address, int length) {
+    numbers.putLong(valueAt(cell) + SERIAL, serial);
+    numbers.putInt(valueAt(cell) + ADDRESS, address);
+    numbers.putInt(valueAt(cell) + STORED_LENGTH, length);
+  }
+
+  /** {@link Slabs#NONE} if the value is in the cell. */
+  int address(int cell) {
+    return isLarge(cell) ? numbers.getInt(valueAt(cell) + ADDRESS) : Slabs.NONE;
   }
 
   int keyLength(int cell) {
     return numbers.getShort(cell * WORD_BYTES + KEY_LENGTH);
   }
 
-  /** Negative if the value is not in the cell. */
   int valueLength(int cell) {
-    return numbers.getShort(cell * WORD_BYTES + VALUE_LENGTH);
+    return isLarge(cell)
+        ? numbers.getInt(valueAt(cell) + STORED_LENGTH)
+        : numbers.getShort(cell * WORD_BYTES + VALUE_LENGTH);
   }
 
   boolean isOf(int cell, Key key) {
@@ -169,15 +195,17 @@ final class CopyCells {
     return at < bytes.length ? bytes[at] : 0;
   }
 
-  /** Fills in all but a large value, and says whether that was all. */
-  boolean read(int cell, Copy into) {
+  void read(int cell, Copy into) {
     int at = cell * WORD_BYTES;
     int length = valueLength(cell);
     into.encodedVersion = numbers.getLong(at + VERSION);
     into.version = Math.max(0, into.encodedVersion);
     into.sinceNanos = numbers.getLong(at + SINCE);
-    into.borrow(bytes, at + KEY + keyLength(cell), Math.max(0, length));
-    return length >= 0;
+    if (isLarge(cell)) {
+      into.stored = new StoredValue(numbers.getLong(valueAt(cell) + SERIAL), address(cell), length);
+    } else {
+      into.borrow(bytes, valueAt(cell), Math.max(0, length));
+    }
   }
 
   long version(int cell) {

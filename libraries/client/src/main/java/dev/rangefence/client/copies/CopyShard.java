@@ -1,5 +1,6 @@
 package dev.rangefence.client.copies;
 
+import org.jspecify.annotations.Nullable;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
@@ -10,14 +11,12 @@ import java.util.concurrent.locks.StampedLock;
  *
  * <p>The loop alone changes it, under the write lock. Any thread may {@link #findLeased}, which
  * never waits: it reads whatever is there, and believes it only if the lock was not taken
- * meanwhile. Otherwise it finds nothing, which is always safe.
+ * meanwhile. Otherwise it finds nothing, which is always safe. That covers large values too, whose
+ * space is released only after their copies have left.
  */
 public final class CopyShard {
   /** The gaps among the cells stay below this share of them, and each copy is charged for that. */
   private static final int GAP_SHARE = 8;
-
-  /** The header of a large value's array, and its {@link Bytes}. */
-  private static final int LARGE_OVERHEAD_BYTES = 40;
 
   private static final int SPARE_WORDS = 256;
   private static final int SPARE_SLOTS = 8;
@@ -26,13 +25,20 @@ public final class CopyShard {
   private static final float MAX_LOAD = 0.7f;
   private static final int ATTEMPTS = 2;
 
+  /** These two have room for no copy, so they never change. */
+  private static final CopySlots NO_SLOTS = new CopySlots(1);
+
+  private static final CopyCells NO_CELLS = new CopyCells(0);
+
   private final StampedLock lock = new StampedLock();
   private final LeaseTerms terms;
-  private CopySlots slots = new CopySlots(SPARE_SLOTS);
-  private CopyCells cells = new CopyCells(0);
+  private final StoredValues values;
+  private CopySlots slots = NO_SLOTS;
+  private CopyCells cells = NO_CELLS;
   private int size;
 
-  public CopyShard(LeaseTerms terms) {
+  public CopyShard(LeaseTerms terms, StoredValues values) {
+    this.values = values;
     this.terms = terms;
   }
 
@@ -40,18 +46,12 @@ public final class CopyShard {
   static int sizeBytes(int keyBytes, int valueBytes) {
     int cellBytes = CopyCells.wordsFor(keyBytes, valueBytes) * CopyCells.WORD_BYTES;
     boolean small = valueBytes <= CopyCells.MAX_SMALL_BYTES;
-    return cellBytes + cellBytes / GAP_SHARE + (small ? 0 : LARGE_OVERHEAD_BYTES + valueBytes);
+    return cellBytes + cellBytes / GAP_SHARE + (small ? 0 : Slabs.sizeBytes(valueBytes));
   }
 
   int sizeBytes(int slot) {
-    Payload large = slots.largeValue(slot);
     int cell = slots.cell(slot);
-    return sizeBytes(
-        cells.keyLength(cell), large == null ? cells.valueLength(cell) : arrayBytes(large));
-  }
-
-  private static int arrayBytes(Payload value) {
-    return value instanceof ReusableValue reusable ? reusable.array.length : value.length();
+    return sizeBytes(cells.keyLength(cell), cells.valueLength(cell));
   }
 
   /** Good until the loop's next change. Another thread may only guess by them. */
@@ -84,14 +84,39 @@ public final class CopyShard {
 
   /** For the loop. */
   void read(int slot, Copy into) {
-    read(slots, cells, slot, into);
+    cells.read(slots.cell(slot), into);
   }
 
-  private static void read(CopySlots slots, CopyCells cells, int slot, Copy into) {
-    Payload large = cells.read(slots.cell(slot), into) ? null : slots.largeValue(slot);
-    if (large != null) {
-      into.hold(large);
+  /** For the loop: the value of a copy that is here, or null if the slabs are lost. */
+  @Nullable Bytes copyOut(StoredValue value) {
+    return copyOut(value, lock.tryOptimisticRead());
+  }
+
+  /** Null also if the shard has changed since {@code stamp}. */
+  private @Nullable Bytes copyOut(StoredValue value, long stamp) {
+    if (!lock.validate(stamp)) {
+      return null; // Its length may be anything.
     }
+    Bytes bytes = values.recent().find(value.serial());
+    if (bytes == null) {
+      bytes = values.copyOut(value);
+      if (bytes == null || !lock.validate(stamp)) {
+        return null;
+      }
+      values.recent().add(value.serial(), bytes);
+    }
+    return bytes;
+  }
+
+  private boolean takeValue(Copy copy, boolean onLoop, long stamp) {
+    if (copy.stored == null && onLoop) {
+      return true;
+    }
+    Bytes value = copy.stored == null ? copy.keep() : copyOut(copy.stored, stamp);
+    if (value != null) {
+      copy.hold(value);
+    }
+    return value != null;
   }
 
   /**
@@ -120,11 +145,8 @@ public final class CopyShard {
         if (term == null || !term.covers(nowNanos, nowMillis)) {
           return false;
         }
-        read(seenSlots, seenCells, slot, into);
-        if (!onLoop) {
-          into.keep();
-        }
-        if (lock.validate(stamp)) {
+        seenCells.read(seenSlots.cell(slot), into);
+        if (takeValue(into, onLoop, stamp) && lock.validate(stamp)) {
           if (unit > 0) {
             term.markUsed();
             seenSlots.countRead(slot, unit);
@@ -177,24 +199,25 @@ public final class CopyShard {
   }
 
   /**
-   * Takes a key that has no copy, if it {@link #hasPlaceFor} it, and returns its slot. A large
-   * value must be on the heap.
+   * Takes a key that has no copy, if it {@link #hasPlaceFor} it. Returns its slot, or none if the
+   * slabs cannot take its value.
    */
   public int add(Key key, long version, Payload value, long sinceNanos) {
-    int words = CopyCells.wordsFor(key.length(), value.length());
-    Payload large = value.length() > CopyCells.MAX_SMALL_BYTES ? value : null;
+    growFor(CopyCells.wordsFor(key.length(), value.length()));
+    boolean large = value.length() > CopyCells.MAX_SMALL_BYTES;
+    int address = large ? values.store(value) : Slabs.NONE; // Last of all that needs memory.
+    if (large && address == Slabs.NONE) {
+      return CopySlots.NONE;
+    }
     long stamp = lock.writeLock();
     try {
-      if (size + 1 > MAX_LOAD * slots.capacity()) {
-        moveSlots();
-      }
-      if (!cells.hasRoom(words)) {
-        moveCells(words);
-      }
       int cell = cells.add(key, version, value);
       cells.setSince(cell, sinceNanos);
+      if (large) {
+        cells.setStored(cell, values.nextSerial(), address, value.length());
+      }
       int slot = slots.vacancy(key.hashCode());
-      slots.fill(slot, key.hashCode(), cell, sizeBytes(key.length(), value.length()), large);
+      slots.fill(slot, key.hashCode(), cell, sizeBytes(key.length(), value.length()));
       size++;
       return slot;
     } finally {
@@ -202,7 +225,26 @@ public final class CopyShard {
     }
   }
 
+  private void growFor(int words) {
+    boolean fewSlots = size + 1 > MAX_LOAD * slots.capacity();
+    if (!fewSlots && cells.hasRoom(words)) {
+      return;
+    }
+    long stamp = lock.writeLock();
+    try {
+      if (fewSlots) {
+        moveSlots();
+      }
+      if (!cells.hasRoom(words)) {
+        moveCells(words);
+      }
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
   public void remove(int slot) {
+    int address = cells.address(slots.cell(slot));
     long stamp = lock.writeLock();
     try {
       cells.remove(slots.cell(slot));
@@ -217,17 +259,23 @@ public final class CopyShard {
       }
     } finally {
       lock.unlockWrite(stamp);
+      values.release(address);
     }
   }
 
+  /** Needs no memory. */
   void clear() {
+    CopySlots formerSlots = slots;
+    CopyCells formerCells = cells;
     long stamp = lock.writeLock();
-    try {
-      size = 0;
-      slots = new CopySlots(SPARE_SLOTS);
-      cells = new CopyCells(0);
-    } finally {
-      lock.unlockWrite(stamp);
+    size = 0;
+    slots = NO_SLOTS;
+    cells = NO_CELLS;
+    lock.unlockWrite(stamp);
+    for (int slot = 0; slot < formerSlots.capacity(); slot++) {
+      if (!formerSlots.isEmpty(slot)) {
+        values.release(formerCells.address(formerSlots.cell(slot)));
+      }
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.rangefence.client.copies;
 
-import dev.rangefence.core.internal.Payload;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds cells by their keys' hashes, with linear probing. A <em>slot</em> also has what the choice
@@ -13,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class CopySlots {
   public static final int NONE = -1;
 
-  /** Four numbers, and a reference. */
-  static final int SLOT_BYTES = 20;
+  static final int SLOT_BYTES = 16;
 
   static final int CELL_BITS = 20;
   static final int MAX_CELL = (1 << CELL_BITS) - 1;
@@ -47,12 +44,10 @@ public final class CopySlots {
 
   private final int capacity;
   private final int[] rows;
-  private final @Nullable Payload[] largeValues;
 
   CopySlots(int capacity) {
     this.capacity = capacity;
     this.rows = new int[capacity * ROW];
-    this.largeValues = new Payload[capacity];
   }
 
   int capacity() {
@@ -67,12 +62,6 @@ public final class CopySlots {
   int touch(int hash) {
     int at = home(hash) * ROW;
     return rows[at] + rows[Math.min(at + 3 * ROW + PLACE, rows.length - 1)];
-  }
-
-  /** Loads the start of a slot's large value, if there is such a slot and it has one. */
-  int touchLargeValue(int slot) {
-    var value = slot == NONE || slot >= capacity ? null : largeValues[slot];
-    return value == null ? 0 : value.length();
   }
 
   int next(int slot) {
@@ -121,15 +110,10 @@ public final class CopySlots {
     return (rows[slot * ROW + PLACE] >>> CELL_BITS) * SIZE_STEP_BYTES;
   }
 
-  @Nullable Payload largeValue(int slot) {
-    return largeValues[slot];
-  }
-
-  void fill(int slot, int hash, int cell, int sizeBytes, @Nullable Payload largeValue) {
+  void fill(int slot, int hash, int cell, int sizeBytes) {
     int steps = Math.min(sizeBytes / SIZE_STEP_BYTES, -1 >>> CELL_BITS);
     rows[slot * ROW + HASH] = hash;
     rows[slot * ROW + PLACE] = (steps << CELL_BITS) | cell;
-    largeValues[slot] = largeValue;
   }
 
   void moveCell(int slot, int cell) {
@@ -138,7 +122,6 @@ public final class CopySlots {
 
   void copy(CopySlots from, int slot, int to) {
     System.arraycopy(from.rows, slot * ROW, rows, to * ROW, ROW);
-    largeValues[to] = from.largeValues[slot];
   }
 
   /** Empties a slot, and moves up those that had to pass it. */
@@ -151,7 +134,6 @@ public final class CopySlots {
       }
     }
     rows[gap * ROW + PLACE] = 0;
-    largeValues[gap] = null;
   }
 
   /** The reads of the current version. */

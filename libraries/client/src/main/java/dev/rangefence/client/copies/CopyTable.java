@@ -1,5 +1,6 @@
 package dev.rangefence.client.copies;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.client.Copies;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
@@ -70,7 +71,7 @@ public final class CopyTable {
   private final long limitBytes;
   private final Popularity popularity;
   private final CopyShard[] shards;
-  private final SpareArrays spares;
+  private final StoredValues values;
   private final LeaseAccount leaseAccount = new LeaseAccount();
 
   /** Picks copies to compare. It needs no secrecy, and a fixed seed makes runs repeatable. */
@@ -96,16 +97,16 @@ public final class CopyTable {
   private volatile int size;
   private volatile long usedBytes;
 
-  public CopyTable(Copies kinds, long memoryBytes) {
+  public CopyTable(Copies kinds, long memoryBytes, SlabPool pool) {
     this.limitBytes = kinds == Copies.NONE ? 0 : memoryBytes;
     this.revalidates = kinds == Copies.REVALIDATE || kinds == Copies.BOTH;
     this.leases = kinds == Copies.LEASE || kinds == Copies.BOTH;
     this.popularity = new Popularity(limitBytes / MAX_SKETCH_SHARE);
-    this.spares = new SpareArrays(limitBytes);
+    this.values = new StoredValues(pool, limitBytes);
     long needed = Math.min(MAX_SHARDS, 1 + (limitBytes - 1) / SHARD_BYTES);
     this.shards = new CopyShard[Integer.highestOneBit(2 * (int) needed - 1)];
     LeaseTerms terms = new LeaseTerms();
-    Arrays.setAll(shards, number -> new CopyShard(terms));
+    Arrays.setAll(shards, number -> new CopyShard(terms, values));
   }
 
   /** By the low bits of the hash. Slots go by the high ones. */
@@ -133,7 +134,6 @@ public final class CopyTable {
       touched += (sharded ? shardOf(keyHashes[i]).slots() : firstSlots).touch(keyHashes[i]);
     }
     int listed = 0;
-    int largest = 0;
     for (int i = 0; i < count; i++) {
       int hash = keyHashes[i];
       CopySlots slots = sharded ? shardOf(hash).slots() : firstSlots;
@@ -142,15 +142,11 @@ public final class CopyTable {
       if (slot != CopySlots.NONE) {
         int address = ((hash & (shards.length - 1)) << CopySlots.CELL_BITS) | slots.cell(slot);
         listed += CopyCells.listLines(address, slots.roughBytes(slot), lines, listed);
-        largest = Math.max(largest, slots.roughBytes(slot));
       }
     }
     for (int i = 0; i < listed; i++) {
       CopyCells cells = sharded ? shardOf(lines[i] >>> CopySlots.CELL_BITS).cells() : firstCells;
       touched += cells.touch(lines[i] & CopySlots.MAX_CELL);
-    }
-    for (int i = 0; largest > CopyCells.MAX_SMALL_BYTES && i < count; i++) {
-      touched += shardOf(keyHashes[i]).slots().touchLargeValue(guesses[i]);
     }
     return touched;
   }
@@ -196,6 +192,12 @@ public final class CopyTable {
 
   /** Drops every copy, when they turn out to be another cluster's (I3). */
   public void clear() {
+    dropAll();
+    timesCleared.incrementAndGet();
+  }
+
+  /** Drops every copy, and leaves its memory to the process's other clients. */
+  public void dropAll() {
     for (CopyShard shard : shards) {
       shard.clear();
     }
@@ -203,7 +205,7 @@ public final class CopyTable {
     slotsBytes = 0;
     size = 0;
     usedBytes = 0;
-    timesCleared.incrementAndGet();
+    values.leave();
   }
 
   /** Any thread may ask. */
@@ -224,6 +226,32 @@ public final class CopyTable {
     }
     shard.read(slot, into);
     return true;
+  }
+
+  /**
+   * The value whose version a request {@linkplain Copy#offer offered} and a server has confirmed.
+   * Null if it was large, and its copy has left since then.
+   */
+  public @Nullable Payload confirmed(Key key, Payload offered, Copy scratch) {
+    if (!(offered instanceof StoredValue stored)) {
+      return offered;
+    }
+    CopyShard shard = shardOf(key.hashCode());
+    int slot = shard.find(key);
+    if (slot == CopySlots.NONE) {
+      return null;
+    }
+    shard.read(slot, scratch);
+    boolean same = scratch.stored != null && scratch.stored.serial() == stored.serial();
+    Bytes value = same ? shard.copyOut(stored) : null;
+    dropIfLost();
+    return value;
+  }
+
+  private void dropIfLost() {
+    if (values.areLost()) {
+      dropAll();
+    }
   }
 
   /**
@@ -290,14 +318,12 @@ public final class CopyTable {
    * Takes in a server's answer, with the term of its lease if it came with one.
    *
    * @param earlierReads from {@link #countMiss}, or 0
-   * @param lent whether the reader only borrows the value
    * @return whether the table keeps the answer, in which case it has filled in the copy
    */
   public boolean learn(
       Key key,
       long encodedVersion,
       Payload value,
-      boolean lent,
       float earlierReads,
       long arrivedNanos,
       Source source,
@@ -306,19 +332,19 @@ public final class CopyTable {
     if (limitBytes <= 0) {
       return false;
     }
+    dropIfLost();
     CopyShard shard = shardOf(key.hashCode());
     long version = Math.max(0, encodedVersion);
     int slot = shard.find(key);
     if (slot == CopySlots.NONE) {
-      slot = admit(key, version, value, lent, earlierReads * popularity.unit(), arrivedNanos);
+      slot = admit(key, version, value, earlierReads * popularity.unit(), arrivedNanos);
     } else if (shard.cells().version(shard.slots().cell(slot)) == version
         && isComparable(shard, slot, source.connection())) {
       shard.slots().countRead(slot, popularity.unit());
     } else {
       age();
-      slot = replace(slot, key, version, value, lent, arrivedNanos);
+      slot = replace(slot, key, version, value, arrivedNanos);
     }
-    spares.trim(limitBytes - popularity.sizeBytes() - slotsBytes - usedBytes);
     if (slot == CopySlots.NONE) {
       return false;
     }
@@ -333,7 +359,7 @@ public final class CopyTable {
 
   /** A key is judged by its earlier reads, since every candidate has just been read once. */
   private int admit(
-      Key key, long version, Payload value, boolean lent, float earlier, long arrivedNanos) {
+      Key key, long version, Payload value, float earlier, long arrivedNanos) {
     int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
     if (!makeRoom(
         key, sizeBytes, worth(earlier - CHANCE_READS * popularity.unit(), sizeBytes) / MARGIN)) {
@@ -343,14 +369,14 @@ public final class CopyTable {
     return add(
         key,
         version,
-        store(value, false, lent),
+        value,
         arrivedNanos,
         earlier + popularity.unit(),
         READS_TO_REPAY_A_RECALL);
   }
 
   private int replace(
-      int slot, Key key, long version, Payload value, boolean lent, long arrivedNanos) {
+      int slot, Key key, long version, Payload value, long arrivedNanos) {
     CopyShard shard = shardOf(key.hashCode());
     float readsPerVersion = shard.cells().readsPerVersion(shard.slots().cell(slot));
     readsPerVersion += (shard.slots().reads(slot) - readsPerVersion) / 4;
@@ -361,11 +387,7 @@ public final class CopyTable {
       popularity.remember(key.hashCode(), earlier);
       return CopySlots.NONE;
     }
-    return add(key, version, store(value, true, lent), arrivedNanos, earlier, readsPerVersion);
-  }
-
-  private Payload store(Payload value, boolean changed, boolean lent) {
-    return value.length() > CopyCells.MAX_SMALL_BYTES ? spares.store(value, changed, lent) : value;
+    return add(key, version, value, arrivedNanos, earlier, readsPerVersion);
   }
 
   private void age() {
@@ -376,7 +398,7 @@ public final class CopyTable {
   }
 
   private long roomBytes() {
-    return limitBytes - popularity.sizeBytes() - slotsBytes - spares.reservedBytes();
+    return limitBytes - popularity.sizeBytes() - slotsBytes;
   }
 
   private boolean makeRoom(Key key, int sizeBytes, float worth) {
@@ -453,20 +475,25 @@ public final class CopyTable {
       Key key, long version, Payload value, long sinceNanos, float reads, float readsPerVersion) {
     CopyShard shard = shardOf(key.hashCode());
     int slotsBefore = shard.slots().capacity();
-    int slot = shard.add(key, version, value, sinceNanos);
-    shard.slots().setCounts(slot, reads, popularity.unit(), 0);
-    shard.cells().setReadsPerVersion(shard.slots().cell(slot), readsPerVersion);
-    account(shard, slotsBefore, 1, shard.sizeBytes(slot));
+    int slot = CopySlots.NONE;
+    try {
+      slot = shard.add(key, version, value, sinceNanos);
+    } finally {
+      boolean added = slot != CopySlots.NONE; // If not, the slots may have grown even so.
+      account(shard, slotsBefore, added ? 1 : 0, added ? shard.sizeBytes(slot) : 0);
+    }
+    if (slot != CopySlots.NONE) {
+      shard.slots().setCounts(slot, reads, popularity.unit(), 0);
+      shard.cells().setReadsPerVersion(shard.slots().cell(slot), readsPerVersion);
+    }
     return slot;
   }
 
   private void remove(CopyShard shard, int slot) {
     int slotsBefore = shard.slots().capacity();
     int sizeBytes = shard.sizeBytes(slot);
-    Payload large = shard.slots().largeValue(slot);
     try {
       shard.remove(slot); // Only the shrinking that follows the removal can fail.
-      spares.give(large);
     } finally {
       account(shard, slotsBefore, -1, -sizeBytes);
     }

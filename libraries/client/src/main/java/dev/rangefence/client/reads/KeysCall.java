@@ -285,7 +285,6 @@ public final class KeysCall extends Call {
       connection.window().answered(value.length());
     }
     counters.valueBytesReceived.add(value.length());
-    Copy.endOffer(want.held());
     if (answers.kind(row) == AnswerBatch.Kind.DECLINED) {
       for (Want each = want; each != null; each = each.sharer()) {
         if (answers.largeLength(row) > 0) {
@@ -300,15 +299,24 @@ public final class KeysCall extends Call {
     long version = unchanged ? asks.heldVersion(index) : answers.encodedVersion(row);
     Invariant.check(!unchanged || version != 0, "a server confirms only what was offered");
     // Null if this confirms the query's own answer, which then needs no value.
-    Payload whole = !unchanged ? value : want.held();
+    Payload whole = unchanged ? want.held() : value;
+    if (unchanged && whole != null) {
+      whole = copies.confirmed(asks.key(index), whole, copy);
+      if (whole == null) {
+        askAgain(want);
+        return;
+      }
+    }
     boolean kept =
         whole != null && learn(want, asks.key(index), version, whole, answers.leased(row));
     long fromNanos = repliedNanos - answers.ageNanos(row);
     if (kept && copy.sinceNanos - fromNanos < 0 && !PageNames.mayReturn(asks.key(index), version)) {
       fromNanos = copy.sinceNanos;
     }
-    Payload shared = kept ? copy.shared() : null;
-    Payload best = shared != null ? shared : whole != null ? whole : value;
+    Payload best = whole != null ? whole : value;
+    if (want.sharer() != null) {
+      best = ReadSet.onHeap(best); // Or each query would copy it.
+    }
     for (Want each = want; each != null; each = each.sharer()) {
       if (each.needed()) {
         count(each, unchanged);
@@ -319,6 +327,15 @@ public final class KeysCall extends Call {
           reads.retryWindow().missed(each.query()); // Hits come in frames that are of one instant.
         }
         each.query().answer(each.slot(), version, best, fromNanos, this, group);
+      }
+    }
+  }
+
+  /** The copy that was offered has left the table, so the next request offers none. */
+  private void askAgain(Want last) {
+    for (Want want = last; want != null; want = want.sharer()) {
+      if (responsible && want.needed()) {
+        reads.route(want.query(), want.slot(), want.refusals(), false);
       }
     }
   }
@@ -334,9 +351,8 @@ public final class KeysCall extends Call {
     }
     // R3: the only place where a copy gains a lease, in the order of the link's recalls.
     LeaseTerm granted = leased ? connection.leaseTerm() : null;
-    boolean lent = want.needed() && !want.query().set().holdsValues();
     return copies.learn(
-        key, version, value, lent, earlierReads, repliedNanos, source, granted, copy);
+        key, version, value, earlierReads, repliedNanos, source, granted, copy);
   }
 
   private void count(Want want, boolean revalidated) {

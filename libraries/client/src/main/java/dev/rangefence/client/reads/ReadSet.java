@@ -6,7 +6,6 @@ import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.PageNames;
-import dev.rangefence.client.copies.ReusableValue;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
@@ -240,7 +239,7 @@ public final class ReadSet {
     answered += isAnswered(slot) ? 0 : 1;
     versions[slot] = encoded ^ Long.MIN_VALUE;
     if (holdsValues()) {
-      hold(slot, value instanceof ReusableValue reusable ? reusable.copy() : value);
+      hold(slot, value);
       firstLent = Math.min(firstLent, slot);
     }
     if (times.length < versions.length) {
@@ -276,9 +275,6 @@ public final class ReadSet {
   }
 
   public static Bytes onHeap(Payload value) {
-    if (value instanceof ReusableValue reusable) {
-      return reusable.copy();
-    }
     return value instanceof LentBytes lent ? lent.copy() : (Bytes) value;
   }
 
@@ -320,9 +316,6 @@ public final class ReadSet {
   }
 
   public static ByteBuffer view(Payload value) {
-    if (value instanceof ReusableValue reusable) {
-      return reusable.view();
-    }
     return value instanceof LentBytes lent ? lent.view() : ((Bytes) value).asBuffer();
   }
 

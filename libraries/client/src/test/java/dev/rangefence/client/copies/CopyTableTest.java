@@ -2,6 +2,10 @@ package dev.rangefence.client.copies;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
@@ -15,13 +19,10 @@ import dev.rangefence.net.internal.SystemClock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,14 +44,18 @@ class CopyTableTest {
       IntStream.range(0, KEYS).mapToObj(i -> Key.of("key-" + i)).toArray(Key[]::new);
   private final double[] zipf = new double[KEYS];
   private final SplittableRandom draws = new SplittableRandom(1);
+  private final SlabPool pool = new SlabPool(1 << 30);
   private final CopyTable table =
-      new CopyTable(
-          Copies.BOTH,
+      tableOf(
           (long) ROOM_FOR * CopyShard.sizeBytes(keys[KEYS - 1].length(), VALUE.length()));
 
   CopyTableTest() {
     Arrays.setAll(zipf, rank -> Math.pow(rank + 1, -0.99));
     Arrays.parallelPrefix(zipf, Double::sum);
+  }
+
+  private CopyTable tableOf(long bytes) {
+    return new CopyTable(Copies.BOTH, bytes, pool);
   }
 
   private static Versioned value(int bytes, long version) {
@@ -60,7 +65,7 @@ class CopyTableTest {
   /** Its bytes and its length both depend on the version. */
   private static Versioned telling(long version) {
     return new Versioned(
-        Bytes.utf8((version + ",").repeat((int) (version % 7))), new Version(version));
+        Bytes.utf8((version + ",").repeat((int) (version % 7) * (version % 2 == 0 ? 1 : 200))), new Version(version));
   }
 
   private static int guess(CopyTable table, Key key) {
@@ -70,11 +75,6 @@ class CopyTableTest {
   }
 
   private static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {
-    learn(table, key, answer, false, granted);
-  }
-
-  private static void learn(
-      CopyTable table, Key key, Versioned answer, boolean lent, LeaseTerm granted) {
     boolean held = table.find(key) >= 0;
     float earlierReads = held ? 0 : table.countMiss(key.hashCode());
     if (held || table.mayAdmit(answer.length(), earlierReads)) {
@@ -82,7 +82,6 @@ class CopyTableTest {
           key,
           answer.version().value(),
           answer.value(),
-          lent,
           earlierReads,
           0,
           new Source(1, 1),
@@ -142,7 +141,7 @@ class CopyTableTest {
   @Property(tries = 50)
   void theLimitHoldsAndTheAccountIsExact(
       @ForAll @IntRange(max = 300_000) int limitBytes, @ForAll Random random) {
-    CopyTable small = new CopyTable(Copies.BOTH, limitBytes);
+    CopyTable small = tableOf(limitBytes);
     for (int i = 0; i < 3000; i++) {
       int bytes = random.nextInt(1 << random.nextInt(15));
       learn(small, keys[random.nextInt(1 + random.nextInt(500))], value(bytes, 1 + i), null);
@@ -153,7 +152,7 @@ class CopyTableTest {
     Copy copy = new Copy();
     for (Key key : keys) {
       if (small.toRevalidate(key, small.find(key), 1, copy)) {
-        heldBytes += CopyShard.sizeBytes(key.length(), copy.keep().length());
+        heldBytes += CopyShard.sizeBytes(key.length(), copy.offer().length());
       }
     }
     assertThat(heldBytes).isEqualTo(small.usedBytes());
@@ -163,7 +162,7 @@ class CopyTableTest {
   @Property(tries = 10)
   void aHitIsTheKeysLatestLeasedAnswer(
       @ForAll @IntRange(min = 20_000, max = 9_000_000) int limitBytes, @ForAll Random random) {
-    CopyTable churned = new CopyTable(Copies.BOTH, limitBytes);
+    CopyTable churned = tableOf(limitBytes);
     List<LeaseTerm> terms =
         Stream.generate(() -> new LeaseTerm(1, 1)).limit(20).collect(Collectors.toList());
     Map<Key, Versioned> answers = new HashMap<>();
@@ -219,62 +218,86 @@ class CopyTableTest {
   }
 
   @Example
-  void aCopyThatKeepsChangingKeepsItsArray() {
-    Set<byte[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
+  void aLargeCopyKeepsNoArrayAliveAndItsReadersShareOneBetweenCollections() {
+    Versioned answer = large(1, 20_000);
+    learn(table, keys[0], answer, new LeaseTerm(1, 1));
+    WeakReference<Bytes> given = new WeakReference<>(answer.value());
+    answer = large(1, 20_000);
+    // A collection may come between two reads, but not between each two.
+    assertThat(IntStream.range(0, 3).mapToObj(i -> System.identityHashCode(hit(table, keys[0]))).distinct())
+        .hasSizeLessThan(3);
+    WeakReference<Bytes> shared = new WeakReference<>(hit(table, keys[0]));
+
+    ManagementFactory.getMemoryMXBean().gc();
+
+    assertThat(given.get()).isNull();
+    assertThat(shared.get()).isNull();
+    assertThat(hit(table, keys[0])).isEqualTo(answer.value());
+  }
+
+  private static Bytes hit(CopyTable table, Key key) {
     Copy copy = new Copy();
-    for (int version = 1; version < 300; version++) {
-      Versioned latest = large(version, 20_000 + version % 100);
-      learn(table, keys[0], latest, true, null);
-      assertThat(table.toRevalidate(keys[0], table.find(keys[0]), 1, copy)).isTrue();
-      assertThat(view(copy)).isEqualTo(latest.value().asBuffer());
-      if (version > 200) {
-        ReusableValue value = (ReusableValue) copy.offer();
-        arrays.add(value.array);
-        Copy.endOffer(value);
+    return table.findLeased(key, guess(table, key), 0, 0, false, copy) ? copy.keep() : null;
+  }
+
+  @Example
+  void aTableWhoseSlabsWereTakenBackMissesAndThenFillsAgain() {
+    LeaseTerm term = new LeaseTerm(1, 1);
+    learn(table, keys[0], large(1, 20_000), term);
+    Copy copy = new Copy();
+    table.toRevalidate(keys[0], table.find(keys[0]), 1, copy);
+    Payload offered = copy.offer();
+
+    pool.giveBack();
+
+    assertThat(hit(table, keys[0])).isNull();
+    assertThat(table.confirmed(keys[0], offered, copy)).isNull();
+    learn(table, keys[1], large(2, 20_000), term);
+    assertThat(table.size()).isOne();
+    assertThat(hit(table, keys[1])).isEqualTo(large(2, 20_000).value());
+  }
+
+  @Example
+  void spaceThatCopiesAndClosedTablesLeaveIsUsedAgain() {
+    Slabs slabs = pool.join();
+    for (int round = 0; round < 10; round++) {
+      CopyTable passing = tableOf(3 << 20);
+      for (int version = 1; version < 2000; version++) {
+        learn(passing, keys[draws.nextInt(300)], large(version, draws.nextInt(40_000)), null);
       }
+      passing.dropAll();
     }
-    assertThat(arrays).hasSize(1);
+
+    assertThat(slabs.heapBytes()).isBetween(3L << 20, 4L << 20);
   }
 
   @Property(tries = 10)
-  void aValueThatWasOfferedOrKeptOutlastsItsCopy(@ForAll Random random) {
-    CopyTable churned = new CopyTable(Copies.BOTH, 200_000);
-    Map<Long, Payload> offered = new HashMap<>();
-    Map<Long, Bytes> kept = new HashMap<>();
-    Map<Long, Bytes> shownToKeep = new HashMap<>();
-    ValueReader keeper =
-        new ValueReader() {
-          @Override
-          public void foundToKeep(int index, Version version, Bytes value) {
-            shownToKeep.put(version.value(), value);
-          }
-
-          @Override
-          public void found(int index, Version version, ByteBuffer value) {}
-
-          @Override
-          public void missing(int index) {}
-        };
+  void aConfirmedOfferYieldsItsOwnValueOrNone(@ForAll Random random) {
+    record Offer(Key key, long version, Payload value) {}
+    CopyTable churned = tableOf(200_000);
+    Queue<Offer> offers = new ArrayDeque<>();
     Copy copy = new Copy();
+    int yielded = 0;
+    int gone = 0;
     for (long version = 1; version < 3000; version++) {
       Key key = keys[random.nextInt(1 + random.nextInt(60))];
-      learn(churned, key, large(version, 4000 + random.nextInt(2000)), version % 9 != 0, null);
-      assertThat(churned.usedBytes()).isLessThanOrEqualTo(200_000);
-      if (version % 10 < 2 && churned.toRevalidate(key, churned.find(key), 1, copy)) {
-        if (version % 10 == 0) {
-          offered.put(version, copy.offer());
+      learn(churned, key, large(version, 4000 + random.nextInt(2000)), null);
+      if (churned.toRevalidate(key, churned.find(key), 1, copy)) {
+        offers.add(new Offer(key, version, copy.offer()));
+      }
+      if (offers.size() > 10) {
+        Offer offer = offers.remove();
+        Payload value = churned.confirmed(offer.key(), offer.value(), copy);
+        if (value == null) {
+          gone++;
         } else {
-          copy.showTo(keeper, 0);
-          kept.put(version, copy.keep());
+          yielded++;
+          assertThat(value).isEqualTo(large(offer.version(), offer.value().length()).value());
         }
       }
     }
-    assertThat(shownToKeep).isNotEmpty().hasSizeLessThan(kept.size());
-    shownToKeep.forEach((version, value) -> assertThat(value).isEqualTo(kept.get(version)));
-    assertThat(offered.values()).anyMatch(ReusableValue.class::isInstance);
-    offered.forEach((version, value) -> kept.put(version, ReadSet.onHeap(value)));
-    kept.forEach(
-        (version, value) -> assertThat(value).isEqualTo(large(version, value.length()).value()));
+    assertThat(yielded).isPositive();
+    assertThat(gone).isPositive();
   }
 
   /**
