@@ -44,12 +44,13 @@ final class Load {
   }
 
   private Thread repeat(Runnable call) {
-    return Thread.ofPlatform().start(() -> {
-      while (!ended) {
-        call.run();
-        LockSupport.parkNanos(2_000_000);
-      }
-    });
+    return Thread.ofPlatform()
+        .start(() -> {
+          while (!ended) {
+            call.run();
+            LockSupport.parkNanos(2_000_000);
+          }
+        });
   }
 
   private void write(RangefenceClient client, int key) {

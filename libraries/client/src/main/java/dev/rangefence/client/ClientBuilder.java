@@ -1,6 +1,6 @@
 package dev.rangefence.client;
 
-import dev.rangefence.client.copies.SlabPool;
+import dev.rangefence.client.copies.HeapShare;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Network;
@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +24,14 @@ public final class ClientBuilder {
   /** The kinds of copies that a client keeps unless told otherwise. */
   public static final Copies DEFAULT_COPIES = Copies.BOTH;
 
-  /** The heap that a client's copies may take unless told otherwise. */
-  public static final long DEFAULT_COPY_MEMORY_BYTES = 64 << 20;
+  /** The heap that a client's copies may take at once by default. More comes with use. */
+  public static final long DEFAULT_COPY_MEMORY_BYTES = HeapShare.FIRST_BYTES;
 
   private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(3);
   private static final long REHEARSAL_COPY_BYTES = 2 << 20;
 
   /** Compiled code serves all of a JVM's clients, so only the first rehearses. */
   private static @Nullable CompletableFuture<Void> rehearsal;
-  private static final SlabPool SLABS = new SlabPool(Runtime.getRuntime().maxMemory());
 
   private final List<Address> seeds;
   private Identity identity = Identity.client("client");
@@ -39,8 +39,7 @@ public final class ClientBuilder {
   private Duration readTimeout = Duration.ofSeconds(5);
   private Duration writeTimeout = Duration.ofSeconds(10);
   private Copies copies = DEFAULT_COPIES;
-  private long copyMemoryBytes =
-      Math.min(DEFAULT_COPY_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8);
+  private OptionalLong copyMemoryBytes = OptionalLong.empty();
   private long readMemoryBytes = Runtime.getRuntime().maxMemory() / 4;
   private @Nullable ClusterId clusterId;
   private boolean followsSuccessor = true;
@@ -114,14 +113,14 @@ public final class ClientBuilder {
   }
 
   /**
-   * The heap that copies may take, bookkeeping included. The default is 64 MiB, or an eighth of the
-   * heap if that is less.
+   * The heap that copies may take, bookkeeping included. By default their room grows with use, to a
+   * quarter of the heap, and all such clients of a process together take at most 30%.
    */
   public ClientBuilder copyMemoryBytes(long bytes) {
     if (bytes < 0) {
       throw new IllegalArgumentException("the memory for copies cannot be " + bytes + " bytes");
     }
-    copyMemoryBytes = bytes;
+    copyMemoryBytes = OptionalLong.of(bytes);
     return this;
   }
 
@@ -208,8 +207,8 @@ public final class ClientBuilder {
         readTimeout,
         writeTimeout,
         copies,
-        copyMemoryBytes / clients,
-        loop == null || loop.runsByItself() ? SLABS : new SlabPool(1 << 30),
+        copyMemoryBytes.stream().map(bytes -> bytes / clients).findAny(),
+        loop == null || loop.runsByItself() ? HeapShare.ofProcess() : HeapShare.ofEmptyHeap(),
         readMemoryBytes / clients,
         new SecureRandom().nextLong(),
         new WarmUp.Plan(

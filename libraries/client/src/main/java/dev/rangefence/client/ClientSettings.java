@@ -1,9 +1,10 @@
 package dev.rangefence.client;
 
-import dev.rangefence.client.copies.SlabPool;
+import dev.rangefence.client.copies.HeapShare;
 import dev.rangefence.core.Address;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * What {@link ClientBuilder} has collected, apart from the world that the client runs in.
@@ -16,8 +17,8 @@ record ClientSettings(
     Duration readTimeout,
     Duration writeTimeout,
     Copies copies,
-    long copyMemoryBytes,
-    SlabPool slabs,
+    OptionalLong copyMemoryBytes,
+    HeapShare heap,
     long maxGatheredBytes,
     long pageSecret,
     WarmUp.Plan warmUp) {}

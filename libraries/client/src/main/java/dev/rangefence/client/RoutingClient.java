@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.client.copies.CopyTable;
 import dev.rangefence.client.copies.Lookups;
+import dev.rangefence.client.copies.Room;
 import dev.rangefence.client.operations.Counters;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.operations.OpenOperations;
@@ -103,7 +104,8 @@ final class RoutingClient implements RangefenceClient {
     this.afterClose = afterClose;
     this.sharing = sharing;
     this.closing = new Closing(loop, family, settings.writeTimeout());
-    this.copies = new CopyTable(settings.copies(), settings.copyMemoryBytes(), settings.slabs());
+    this.copies =
+        new CopyTable(settings.copies(), new Room(settings.heap(), settings.copyMemoryBytes()));
     this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
     this.retries = new Retries(loop);
     this.router =

@@ -2,17 +2,17 @@ package dev.rangefence.client;
 
 import static dev.rangefence.testkit.Races.require;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.rangefence.client.copies.StoredValues;
-import dev.rangefence.client.copies.SlabPool;
 import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.CopyShard;
 import dev.rangefence.client.copies.CopyTable;
+import dev.rangefence.client.copies.HeapShare;
 import dev.rangefence.client.copies.LeaseTerm;
 import dev.rangefence.client.copies.LeaseTerms;
 import dev.rangefence.client.copies.Lookups;
+import dev.rangefence.client.copies.Room;
+import dev.rangefence.client.copies.SlabPool;
 import dev.rangefence.client.copies.Source;
+import dev.rangefence.client.copies.StoredValues;
 import dev.rangefence.client.operations.OpenOperations;
 import dev.rangefence.client.operations.Operation;
 import dev.rangefence.client.operations.Ticker;
@@ -21,8 +21,11 @@ import dev.rangefence.core.Key;
 import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.testkit.Races;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What callers' threads share with the client's loop. */
 final class ClientRacesTest {
@@ -50,7 +53,9 @@ final class ClientRacesTest {
           () -> {
             Copy copy = new Copy();
             boolean found = shard.findLeased(KEY, slot, 0, 0, false, 1, copy);
-            require(!found || (copy.version == 1 && copy.keep().asBuffer().get() == 'a'), "it is the key's");
+            require(
+                !found || (copy.version == 1 && copy.keep().asBuffer().get() == 'a'),
+                "it is the key's");
           });
     });
   }
@@ -58,7 +63,10 @@ final class ClientRacesTest {
   @Test
   void aLeasedHitIsNeverOlderThanAWriteThatFollowedItsRecall() {
     Races.explore(() -> {
-      CopyTable table = Races.shared(new CopyTable(Copies.BOTH, 1 << 16, new SlabPool(0)));
+      CopyTable table =
+          Races.shared(
+              new CopyTable(
+                  Copies.BOTH, new Room(HeapShare.ofEmptyHeap(), OptionalLong.of(1 << 16))));
       LeaseTerm term = new LeaseTerm(10, 10);
       Source source = new Source(1, 1);
       AtomicLong committed = Races.shared(new AtomicLong(1));

@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.rangefence.client.copies.SlabPool;
+import dev.rangefence.client.copies.HeapShare;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -509,8 +510,8 @@ class ReadsTest {
             ofSeconds(5),
             ofSeconds(5),
             Copies.NONE,
-            0,
-            new SlabPool(0),
+            OptionalLong.empty(),
+            HeapShare.ofEmptyHeap(),
             10,
             0,
             WarmUp.Plan.NONE);

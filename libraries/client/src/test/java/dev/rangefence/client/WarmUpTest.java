@@ -5,11 +5,13 @@ import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.copies.HeapShare;
 import dev.rangefence.core.Address;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +25,16 @@ class WarmUpTest {
   private Duration timeToBeReady(CompletableFuture<Void> rehearsal) {
     WarmUp.Plan plan = new WarmUp.Plan(LIMIT, servers -> rehearsal);
     ClientSettings settings =
-        new ClientSettings(SEEDS, ofSeconds(1), ofSeconds(1), Copies.NONE, 0, 1 << 20, 0, plan);
+        new ClientSettings(
+            SEEDS,
+            ofSeconds(1),
+            ofSeconds(1),
+            Copies.NONE,
+            OptionalLong.empty(),
+            HeapShare.ofEmptyHeap(),
+            1 << 20,
+            0,
+            plan);
     return timeOf(new RoutingClient(settings, cluster.app, cluster.app.loop(), () -> {}).ready());
   }
 

@@ -11,7 +11,8 @@ import java.util.Arrays;
 
 /**
  * Copies, side by side in one array. A <em>cell</em> has a header, the key, and the value if that
- * is small, or else its {@link StoredValue}. Cells are reused, so the collector never has a copy to trace or to move.
+ * is small, or else its {@link StoredValue}. Cells are reused, so the collector never has a copy to
+ * trace or to move.
  *
  * <p>The array does not grow. When it is full, or has too many gaps, {@link CopyShard} moves the
  * cells to another.

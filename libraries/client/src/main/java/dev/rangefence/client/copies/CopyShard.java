@@ -1,10 +1,10 @@
 package dev.rangefence.client.copies;
 
-import org.jspecify.annotations.Nullable;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copies of some of the keys: few enough that moving them all to new arrays is no stall.
@@ -194,13 +194,17 @@ public final class CopyShard {
 
   /** False only if the keys were chosen to collide. */
   boolean hasPlaceFor(int hash) {
-    return slots.distance(slots.home(hash), slots.vacancy(hash)) < CopySlots.MAX_PROBES
-        && cells.usedWords() < CopySlots.MAX_CELL / 4 * 3;
+    return slots.distance(slots.home(hash), slots.vacancy(hash)) < CopySlots.MAX_PROBES;
+  }
+
+  /** Whether its cells take 6 MiB, which is all that they may. */
+  boolean isFull() {
+    return cells.usedWords() >= CopySlots.MAX_CELL / 4 * 3;
   }
 
   /**
-   * Takes a key that has no copy, if it {@link #hasPlaceFor} it. Returns its slot, or none if the
-   * slabs cannot take its value.
+   * Takes a key that has no copy, if it {@link #hasPlaceFor} it and is not full. Returns its slot,
+   * or none if the slabs cannot take its value.
    */
   public int add(Key key, long version, Payload value, long sinceNanos) {
     growFor(CopyCells.wordsFor(key.length(), value.length()));

@@ -1,6 +1,5 @@
 package dev.rangefence.client.copies;
 
-
 /**
  * Finds cells by their keys' hashes, with linear probing. A <em>slot</em> also has what the choice
  * of copies needs, so that judging a copy never loads its cell.

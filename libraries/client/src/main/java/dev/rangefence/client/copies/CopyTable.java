@@ -1,16 +1,18 @@
 package dev.rangefence.client.copies;
 
-import dev.rangefence.core.Bytes;
+import static dev.rangefence.client.copies.Victims.worth;
+
 import dev.rangefence.client.Copies;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import java.util.Arrays;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client's copies, within a memory limit. The loop changes it; any thread reads leased copies.
+ * The client's copies, within their {@link Room}. The loop changes it; any thread reads leased
+ * copies.
  *
  * <p>A copy with no lease is only a hint, which a server must confirm by its version. Dropping a
  * copy or its lease is always safe, so nothing here but {@link #findLeased} and {@link #recall}
@@ -26,8 +28,6 @@ public final class CopyTable {
 
   /** Only a table of very small values gets near this share for its sketch. */
   private static final int MAX_SKETCH_SHARE = 8;
-
-  private static final int COPIES_PER_SAMPLE = 16;
 
   /**
    * One in so many keys below the bar is still compared with the copies. That samples them, and
@@ -47,14 +47,11 @@ public final class CopyTable {
   /** The same price while recalls cost more than leases save: see {@link LeaseAccount}. */
   private static final float READS_TO_REPAY_A_RECALL_ALONE = 16;
 
-  /** The cost of asking for a key, in bytes that could be sent for as much CPU. */
-  private static final int REQUEST_COST_BYTES = 2048;
-
-  /** In the same unit: the cost of choosing, filing, leasing and later dropping a copy. */
+  /** The cost of choosing, filing, leasing and later dropping a copy, in bytes sent. */
   private static final int ADMISSION_COST_BYTES = 6144;
 
-  /** A copy's share of the slots, of which some are empty. */
-  private static final int SLOTS_BYTES = CopySlots.SLOT_BYTES * 8 / 5;
+  /** A key is worth more room if it has so many more earlier reads than it needs to get in. */
+  private static final float RECURRING_READS = 2 * CHANCE_READS;
 
   private static final float MIN_READS_STEP = 0.05f;
   private static final float MAX_MIN_READS = 4;
@@ -68,19 +65,13 @@ public final class CopyTable {
 
   private final boolean revalidates;
   private final boolean leases;
-  private final long limitBytes;
+  private final boolean keepsCopies;
+  private final Room room;
+  private final Victims victims;
   private final Popularity popularity;
   private final CopyShard[] shards;
   private final StoredValues values;
   private final LeaseAccount leaseAccount = new LeaseAccount();
-
-  /** Picks copies to compare. It needs no secrecy, and a fixed seed makes runs repeatable. */
-  private final SplittableRandom sampler = new SplittableRandom(0);
-
-  /** Where the least worth keeping of the copies sampled since the last eviction was. */
-  private @Nullable CopyShard weakestShard;
-
-  private int weakestSlot;
 
   /** What the weakest was last worth, in reads. */
   private float bar;
@@ -97,16 +88,20 @@ public final class CopyTable {
   private volatile int size;
   private volatile long usedBytes;
 
-  public CopyTable(Copies kinds, long memoryBytes, SlabPool pool) {
-    this.limitBytes = kinds == Copies.NONE ? 0 : memoryBytes;
+  public CopyTable(Copies kinds, Room room) {
+    long maxBytes = kinds == Copies.NONE ? 0 : room.maxBytes();
+    this.keepsCopies = maxBytes > 0;
+    this.room = room;
     this.revalidates = kinds == Copies.REVALIDATE || kinds == Copies.BOTH;
     this.leases = kinds == Copies.LEASE || kinds == Copies.BOTH;
-    this.popularity = new Popularity(limitBytes / MAX_SKETCH_SHARE);
-    this.values = new StoredValues(pool, limitBytes);
-    long needed = Math.min(MAX_SHARDS, 1 + (limitBytes - 1) / SHARD_BYTES);
+    this.popularity = new Popularity(maxBytes / MAX_SKETCH_SHARE);
+    this.values = new StoredValues(room.slabs(), maxBytes);
+    long needed =
+        Math.min(MAX_SHARDS, 1 + (Math.min(maxBytes, room.cellBytes()) - 1) / SHARD_BYTES);
     this.shards = new CopyShard[Integer.highestOneBit(2 * (int) needed - 1)];
     LeaseTerms terms = new LeaseTerms();
     Arrays.setAll(shards, number -> new CopyShard(terms, values));
+    this.victims = new Victims(shards);
   }
 
   /** By the low bits of the hash. Slots go by the high ones. */
@@ -183,7 +178,7 @@ public final class CopyTable {
   }
 
   public boolean takesLeases() {
-    return leases && limitBytes > 0;
+    return leases && keepsCopies;
   }
 
   public LeaseAccount leaseAccount() {
@@ -201,11 +196,12 @@ public final class CopyTable {
     for (CopyShard shard : shards) {
       shard.clear();
     }
-    weakestShard = null;
+    victims.forget();
     slotsBytes = 0;
     size = 0;
     usedBytes = 0;
     values.leave();
+    room.vacate();
   }
 
   /** Any thread may ask. */
@@ -288,7 +284,7 @@ public final class CopyTable {
    * @return the key's earlier reads, for {@link #mayAdmit} and {@link #learn}
    */
   public float countMiss(int keyHash) {
-    if (limitBytes == 0) {
+    if (!keepsCopies) {
       return 0;
     }
     age();
@@ -303,7 +299,7 @@ public final class CopyTable {
   /** False for most answers to keys with no copy, which then cost the table nothing. */
   public boolean mayAdmit(int valueBytes, float earlierReads) {
     int sizeBytes = CopyShard.sizeBytes(0, valueBytes);
-    if (usedBytes + sizeBytes <= roomBytes()) {
+    if (hasRoom(sizeBytes, earlierReads)) {
       return true;
     }
     boolean look = ++candidates % CANDIDATES_PER_LOOK == 0;
@@ -329,10 +325,12 @@ public final class CopyTable {
       Source source,
       @Nullable LeaseTerm granted,
       Copy into) {
-    if (limitBytes <= 0) {
+    if (!keepsCopies) {
       return false;
     }
+    room.review();
     dropIfLost();
+    trim();
     CopyShard shard = shardOf(key.hashCode());
     long version = Math.max(0, encodedVersion);
     int slot = shard.find(key);
@@ -358,32 +356,28 @@ public final class CopyTable {
   }
 
   /** A key is judged by its earlier reads, since every candidate has just been read once. */
-  private int admit(
-      Key key, long version, Payload value, float earlier, long arrivedNanos) {
+  private int admit(Key key, long version, Payload value, float earlier, long arrivedNanos) {
     int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
     if (!makeRoom(
-        key, sizeBytes, worth(earlier - CHANCE_READS * popularity.unit(), sizeBytes) / MARGIN)) {
+        key,
+        sizeBytes,
+        earlier,
+        worth(earlier - CHANCE_READS * popularity.unit(), sizeBytes) / MARGIN)) {
       return CopySlots.NONE;
     }
     // The mean starts just high enough for a new copy to be leased.
     return add(
-        key,
-        version,
-        value,
-        arrivedNanos,
-        earlier + popularity.unit(),
-        READS_TO_REPAY_A_RECALL);
+        key, version, value, arrivedNanos, earlier + popularity.unit(), READS_TO_REPAY_A_RECALL);
   }
 
-  private int replace(
-      int slot, Key key, long version, Payload value, long arrivedNanos) {
+  private int replace(int slot, Key key, long version, Payload value, long arrivedNanos) {
     CopyShard shard = shardOf(key.hashCode());
     float readsPerVersion = shard.cells().readsPerVersion(shard.slots().cell(slot));
     readsPerVersion += (shard.slots().reads(slot) - readsPerVersion) / 4;
     float earlier = shard.slots().popularity(slot, popularity.unit());
     remove(shard, slot);
     int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
-    if (!makeRoom(key, sizeBytes, worth(earlier, sizeBytes))) {
+    if (!makeRoom(key, sizeBytes, earlier, worth(earlier, sizeBytes))) {
       popularity.remember(key.hashCode(), earlier);
       return CopySlots.NONE;
     }
@@ -398,77 +392,51 @@ public final class CopyTable {
   }
 
   private long roomBytes() {
-    return limitBytes - popularity.sizeBytes() - slotsBytes;
+    return room.bytes() - popularity.sizeBytes() - slotsBytes;
   }
 
-  private boolean makeRoom(Key key, int sizeBytes, float worth) {
-    float unit = popularity.unit();
-    while (usedBytes + sizeBytes > roomBytes()) {
-      // The table is over its limit by itself only just after the sketch, the slots or an array
-      // grew.
-      boolean over = usedBytes > roomBytes();
-      if (size == 0 || (!over && sizeBytes > roomBytes())) {
-        return false;
-      }
-      CopyShard shard = sampleWeakest(unit);
-      float least = worth(shard.slots(), weakestSlot, unit);
-      bar = least / unit;
-      if (!over && least >= worth) {
-        return false;
-      }
-      evict(shard, weakestSlot, unit);
+  /** Grows the room if it must, and if a key with these reads is worth that. */
+  private boolean hasRoom(int sizeBytes, float earlierReads) {
+    long shortBytes = usedBytes + sizeBytes - roomBytes();
+    return shortBytes <= 0 || room.tryGrow(shortBytes, earlierReads >= minReads + RECURRING_READS);
+  }
+
+  /**
+   * The table is over its limit only just after the sketch or the slots grew, or the room shrank.
+   */
+  private void trim() {
+    while (size > 0 && !hasRoom(0, Float.MAX_VALUE)) {
+      CopyShard shard = victims.inAnyShard(popularity.unit());
+      evict(shard, victims.slot(), popularity.unit());
     }
-    return shardOf(key.hashCode()).hasPlaceFor(key.hashCode());
+  }
+
+  private boolean makeRoom(Key key, int sizeBytes, float earlier, float worth) {
+    float unit = popularity.unit();
+    CopyShard home = shardOf(key.hashCode());
+    while (home.isFull() || !hasRoom(sizeBytes, earlier / unit)) {
+      if (size == 0 || sizeBytes > roomBytes()) {
+        return false;
+      }
+      CopyShard shard = home.isFull() ? victims.in(home, unit) : victims.inAnyShard(unit);
+      float least = worth(shard.slots(), victims.slot(), unit);
+      bar = least / unit;
+      if (least >= worth) {
+        return false;
+      }
+      evict(shard, victims.slot(), unit);
+    }
+    return home.hasPlaceFor(key.hashCode());
   }
 
   private void evict(CopyShard shard, int slot, float unit) {
     CopySlots slots = shard.slots();
     float sizeBytes = shard.sizeBytes(slot);
-    float saved = slots.reads(slot) * (sizeBytes + REQUEST_COST_BYTES);
+    float saved = slots.reads(slot) * (sizeBytes + Victims.REQUEST_COST_BYTES);
     float loss = Math.max(-MAX_GAIN, 1 - saved / (sizeBytes / 2 + ADMISSION_COST_BYTES));
     minReads = Math.max(0, Math.min(MAX_MIN_READS, minReads + MIN_READS_STEP * loss));
     popularity.remember(slots.hash(slot), slots.popularity(slot, unit));
     remove(shard, slot);
-  }
-
-  /**
-   * Leaves the victim in {@link #weakestSlot} of the shard that it returns. The weakest stays on
-   * from one sample to the next, so a victim is the weakest of many. Neighbouring slots are as good
-   * a sample as any, since hashes put them there.
-   */
-  private CopyShard sampleWeakest(float unit) {
-    int number = sampler.nextInt(shards.length);
-    while (shardOf(number).size() == 0) {
-      number++;
-    }
-    CopyShard shard = shardOf(number);
-    CopySlots slots = shard.slots();
-    CopyShard found = weakestShard == null ? shard : weakestShard;
-    float least =
-        weakestShard == null ? Float.POSITIVE_INFINITY : worth(found.slots(), weakestSlot, unit);
-    int slot = sampler.nextInt(slots.capacity());
-    for (int left = Math.min(COPIES_PER_SAMPLE, shard.size()); left > 0; slot = slots.next(slot)) {
-      if (!slots.isEmpty(slot)) {
-        left--;
-        float worth = worth(slots, slot, unit);
-        if (worth <= least) {
-          least = worth;
-          found = shard;
-          weakestSlot = slot;
-        }
-      }
-    }
-    weakestShard = found;
-    return found;
-  }
-
-  private static float worth(CopySlots slots, int slot, float unit) {
-    return worth(slots.popularity(slot, unit), slots.roughBytes(slot));
-  }
-
-  /** The work that a copy saves for each byte that it takes. */
-  private static float worth(float popularity, int sizeBytes) {
-    return popularity * (1 + (float) REQUEST_COST_BYTES / (sizeBytes + SLOTS_BYTES));
   }
 
   private int add(
@@ -501,9 +469,7 @@ public final class CopyTable {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
   private void account(CopyShard changed, int slotsBefore, int copies, int bytes) {
-    if (changed.equals(weakestShard)) {
-      weakestShard = null; // Its slots have shifted.
-    }
+    victims.onSlotsShifted(changed);
     slotsBytes += (long) (changed.slots().capacity() - slotsBefore) * CopySlots.SLOT_BYTES;
     size += copies;
     usedBytes += bytes;

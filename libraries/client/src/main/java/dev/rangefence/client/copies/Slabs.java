@@ -68,7 +68,10 @@ final class Slabs {
       if (slab == null) {
         return NONE;
       }
-      value.get(slab.array(), offsetOf(run) + HEADER_BYTES, field(slab, run, PART_LENGTH));
+      value.get(
+          slab.array(),
+          slab.arrayOffset() + offsetOf(run) + HEADER_BYTES,
+          field(slab, run, PART_LENGTH));
       run = field(slab, run, NEXT);
     }
     return address;

@@ -286,13 +286,7 @@ public final class KeysCall extends Call {
     }
     counters.valueBytesReceived.add(value.length());
     if (answers.kind(row) == AnswerBatch.Kind.DECLINED) {
-      for (Want each = want; each != null; each = each.sharer()) {
-        if (answers.largeLength(row) > 0) {
-          awaitTurn(each, answers.largeLength(row));
-        } else {
-          onDeclined(each, answers.refusal(row), answers.cause(row));
-        }
-      }
+      takeDeclined(want, answers, row);
       return;
     }
     boolean unchanged = answers.kind(row) == AnswerBatch.Kind.UNCHANGED;
@@ -331,6 +325,16 @@ public final class KeysCall extends Call {
     }
   }
 
+  private void takeDeclined(Want want, AnswerBatch answers, int row) {
+    for (Want each = want; each != null; each = each.sharer()) {
+      if (answers.largeLength(row) > 0) {
+        awaitTurn(each, answers.largeLength(row));
+      } else {
+        onDeclined(each, answers.refusal(row), answers.cause(row));
+      }
+    }
+  }
+
   /** The copy that was offered has left the table, so the next request offers none. */
   private void askAgain(Want last) {
     for (Want want = last; want != null; want = want.sharer()) {
@@ -351,8 +355,7 @@ public final class KeysCall extends Call {
     }
     // R3: the only place where a copy gains a lease, in the order of the link's recalls.
     LeaseTerm granted = leased ? connection.leaseTerm() : null;
-    return copies.learn(
-        key, version, value, earlierReads, repliedNanos, source, granted, copy);
+    return copies.learn(key, version, value, earlierReads, repliedNanos, source, granted, copy);
   }
 
   private void count(Want want, boolean revalidated) {

@@ -2,26 +2,26 @@ package dev.rangefence.client.copies;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.management.ManagementFactory;
-import java.lang.ref.WeakReference;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
-import dev.rangefence.client.reads.ReadSet;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.net.internal.SystemClock;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -44,10 +44,10 @@ class CopyTableTest {
       IntStream.range(0, KEYS).mapToObj(i -> Key.of("key-" + i)).toArray(Key[]::new);
   private final double[] zipf = new double[KEYS];
   private final SplittableRandom draws = new SplittableRandom(1);
-  private final SlabPool pool = new SlabPool(1 << 30);
+  private final HeapShare share = HeapShare.ofEmptyHeap();
+  private final SlabPool pool = share.slabs();
   private final CopyTable table =
-      tableOf(
-          (long) ROOM_FOR * CopyShard.sizeBytes(keys[KEYS - 1].length(), VALUE.length()));
+      tableOf((long) ROOM_FOR * CopyShard.sizeBytes(keys[KEYS - 1].length(), VALUE.length()));
 
   CopyTableTest() {
     Arrays.setAll(zipf, rank -> Math.pow(rank + 1, -0.99));
@@ -55,7 +55,7 @@ class CopyTableTest {
   }
 
   private CopyTable tableOf(long bytes) {
-    return new CopyTable(Copies.BOTH, bytes, pool);
+    return new CopyTable(Copies.BOTH, new Room(share, OptionalLong.of(bytes)));
   }
 
   private static Versioned value(int bytes, long version) {
@@ -65,7 +65,8 @@ class CopyTableTest {
   /** Its bytes and its length both depend on the version. */
   private static Versioned telling(long version) {
     return new Versioned(
-        Bytes.utf8((version + ",").repeat((int) (version % 7) * (version % 2 == 0 ? 1 : 200))), new Version(version));
+        Bytes.utf8((version + ",").repeat((int) (version % 7) * (version % 2 == 0 ? 1 : 200))),
+        new Version(version));
   }
 
   private static int guess(CopyTable table, Key key) {
@@ -74,7 +75,7 @@ class CopyTableTest {
     return guesses[0];
   }
 
-  private static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {
+  static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {
     boolean held = table.find(key) >= 0;
     float earlierReads = held ? 0 : table.countMiss(key.hashCode());
     if (held || table.mayAdmit(answer.length(), earlierReads)) {
@@ -224,7 +225,10 @@ class CopyTableTest {
     WeakReference<Bytes> given = new WeakReference<>(answer.value());
     answer = large(1, 20_000);
     // A collection may come between two reads, but not between each two.
-    assertThat(IntStream.range(0, 3).mapToObj(i -> System.identityHashCode(hit(table, keys[0]))).distinct())
+    assertThat(
+            IntStream.range(0, 3)
+                .mapToObj(i -> System.identityHashCode(hit(table, keys[0])))
+                .distinct())
         .hasSizeLessThan(3);
     WeakReference<Bytes> shared = new WeakReference<>(hit(table, keys[0]));
 

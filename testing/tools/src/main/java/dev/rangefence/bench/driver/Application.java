@@ -1,6 +1,5 @@
 package dev.rangefence.bench.driver;
 
-import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.Copies;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,8 @@ public record Application(
     VIRTUAL
   }
 
-  /** For a library that has no default of its own, and so gets Rangefence's. */
+  /** For a library that has no default of its own, and so gets what Rangefence's can grow to. */
   long room() {
-    return copyBytes == null ? ClientBuilder.DEFAULT_COPY_MEMORY_BYTES : copyBytes;
+    return copyBytes == null ? heapBytes / 4 : copyBytes;
   }
 }
