@@ -2,6 +2,7 @@ package dev.rangefence.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.core.Interval;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.core.Key;
@@ -134,6 +135,20 @@ final class ReadLeasesTest extends Story {
     world.wires().heal();
     settle();
     assertThat(recalled).isDone();
+  }
+
+  @Test
+  void aMoveRecallsTheLeasesOfItsOwnRangeAndNotItsNeighbours() {
+    await(holder.lease("k"));
+    long position = Key.of("k").position();
+    ReadLeases leases = a.cache().shared().leases();
+
+    await(leases.recall(new Interval(Long.MIN_VALUE, position - (1L << 32))));
+    await(leases.recall(new Interval(position + (1L << 32), Long.MAX_VALUE)));
+    assertThat(holder.recalls).isEmpty();
+
+    await(leases.recall(new Interval(position, position)));
+    assertThat(holder.recalls).hasSize(1);
   }
 
   @Test

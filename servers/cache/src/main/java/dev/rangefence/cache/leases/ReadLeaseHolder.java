@@ -61,6 +61,7 @@ public final class ReadLeaseHolder {
   private final Link<CacheMessage> link;
   private final Loop loop;
   private final Counters counters;
+  private final int salt;
 
   /** The ids of all held keys, oldest grant first, among some that have since been recalled. */
   private final LongQueue granted = new LongQueue();
@@ -85,8 +86,13 @@ public final class ReadLeaseHolder {
     this.link = link;
     this.loop = link.loop();
     this.counters = counters;
+    this.salt = table.nextSalt();
     this.expiryNanos = loop.clock().nanos();
     this.barredUntilNanos = expiryNanos;
+  }
+
+  int salt() {
+    return salt;
   }
 
   /** Counts a read that asks for no lease, and says whether it should get one even so (R5). */

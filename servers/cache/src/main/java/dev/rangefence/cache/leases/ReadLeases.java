@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
  * either refused, or seen by the write, or made from that write's result. A release meets grants in
  * the same way, through the tenure's phase. A holder stays listed until its recall has completed.
  *
- * <p>A key is known here only by its <em>id</em>: its slice above its hash. Keys that share one are
+ * <p>A key is known here only by its <em>id</em>: the upper half of its position above its hash. Keys that share one are
  * blocked and recalled together, which is never wrong.
  */
 public final class ReadLeases {
   /** A row in tables that are about 40% full, and a place in its holder's queue. */
-  public static final int HEAP_BYTES_PER_LEASE = 56;
+  public static final int HEAP_BYTES_PER_LEASE = 64;
 
   /** One in so many holders may be barred at a time, and two in any case. */
   private static final int HOLDERS_PER_BAR = 8;
@@ -38,6 +38,7 @@ public final class ReadLeases {
       new AtomicReferenceArray<>(Slices.COUNT);
   private final long limitBytes;
   private final AtomicInteger activeHolders = new AtomicInteger();
+  private final AtomicInteger holdersMade = new AtomicInteger();
   private final LongAdder count = new LongAdder();
   private final SoughtKeys sought = new SoughtKeys();
   private final List<Long> barEndsNanos = new ArrayList<>();
@@ -54,7 +55,7 @@ public final class ReadLeases {
    */
   public CompletableFuture<Void> block(Key key) {
     long id = idOf(key);
-    List<ReadLeaseHolder> holders = rowsOf(id).block(hashOf(id));
+    List<ReadLeaseHolder> holders = rowsOf(id).block(id);
     CompletableFuture<?>[] recalls = new CompletableFuture<?>[holders.size()];
     for (int i = 0; i < recalls.length; i++) {
       recalls[i] = holders.get(i).recall(id);
@@ -63,7 +64,8 @@ public final class ReadLeases {
   }
 
   public void unblock(Key key) {
-    rowsOf(idOf(key)).unblock(key.hashCode());
+    long id = idOf(key);
+    rowsOf(id).unblock(id);
   }
 
   /** Recalls the leases on {@code key}, which nobody waits for. */
@@ -74,23 +76,28 @@ public final class ReadLeases {
   }
 
   /**
-   * Recalls every lease in the slices that {@code interval} touches. In the interval itself, grants
-   * must already have stopped (L6).
+   * Recalls every lease whose id may be of a key in {@code interval}, where grants must already have stopped (L6).
    */
   public CompletableFuture<Void> recall(Interval interval) {
     Map<ReadLeaseHolder, LongQueue> idsByHolder = new LinkedHashMap<>();
     for (int slice = Slices.of(interval.first()); slice <= Slices.of(interval.last()); slice++) {
       LeaseRows rows = bySlice.get(slice);
-      int inSlice = slice;
       if (rows != null) {
-        rows.forEach((holder, hash) ->
-            idsByHolder.computeIfAbsent(holder, _ -> new LongQueue()).add(idOf(inSlice, hash)));
+        rows.forEach((holder, id) -> {
+          if (mayLieIn(id, interval)) {
+            idsByHolder.computeIfAbsent(holder, _ -> new LongQueue()).add(id);
+          }
+        });
       }
     }
     return CompletableFuture.allOf(
         idsByHolder.entrySet().stream()
             .map(each -> each.getKey().recall(each.getValue().take(each.getValue().size())))
             .toArray(CompletableFuture[]::new));
+  }
+
+  private static boolean mayLieIn(long id, Interval interval) {
+    return id >= idAt(interval.first(), 0) && id <= idAt(interval.last(), -1);
   }
 
   /**
@@ -109,7 +116,7 @@ public final class ReadLeases {
 
   /** Lists {@code holder}, unless a write forbids it. */
   Grant add(long id, ReadLeaseHolder holder) {
-    Grant grant = rowsOf(id).add(hashOf(id), holder);
+    Grant grant = rowsOf(id).add(id, holder);
     if (grant == Grant.FIRST) {
       count.increment();
     }
@@ -117,15 +124,15 @@ public final class ReadLeases {
   }
 
   boolean isHeld(long id, ReadLeaseHolder holder) {
-    return rowsOf(id).isHeld(hashOf(id), holder);
+    return rowsOf(id).isHeld(id, holder);
   }
 
   void markRecalled(long id, ReadLeaseHolder holder, long number) {
-    rowsOf(id).markRecalled(hashOf(id), holder, number);
+    rowsOf(id).markRecalled(id, holder, number);
   }
 
   void removeRecalled(long id, ReadLeaseHolder holder, long number) {
-    if (rowsOf(id).removeRecalled(hashOf(id), holder, number)) {
+    if (rowsOf(id).removeRecalled(id, holder, number)) {
       count.decrement();
     }
   }
@@ -133,6 +140,11 @@ public final class ReadLeases {
   /** Counts a holder that has begun (+1) or ceased (-1) to have leases. */
   void countHolder(int change) {
     activeHolders.addAndGet(change);
+  }
+
+  /** A hash for a new holder, which is the same in each run of a seed. */
+  int nextSalt() {
+    return Integer.reverse(holdersMade.incrementAndGet() * 0x9E37_79B9);
   }
 
   SoughtKeys sought() {
@@ -159,11 +171,7 @@ public final class ReadLeases {
   }
 
   static long idAt(long position, int hash) {
-    return idOf(Slices.of(position), hash);
-  }
-
-  private static long idOf(int slice, int hash) {
-    return ((long) slice << Integer.SIZE) | Integer.toUnsignedLong(hash);
+    return (position & (-1L << Integer.SIZE)) | Integer.toUnsignedLong(hash);
   }
 
   static int hashOf(long id) {
@@ -171,7 +179,7 @@ public final class ReadLeases {
   }
 
   private LeaseRows rowsOf(long id) {
-    int slice = (int) (id >>> Integer.SIZE);
+    int slice = Slices.of(id);
     LeaseRows rows = bySlice.get(slice);
     while (rows == null) {
       bySlice.compareAndSet(slice, null, new LeaseRows());

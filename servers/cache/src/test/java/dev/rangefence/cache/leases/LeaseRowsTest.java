@@ -2,6 +2,8 @@ package dev.rangefence.cache.leases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.testkit.Races;
@@ -19,14 +21,15 @@ final class LeaseRowsTest {
 
   private final LeaseRows rows = new LeaseRows();
   private final List<ReadLeaseHolder> holders =
-      Stream.generate(LeaseRowsTest::newHolder).limit(5).toList();
+      Stream.generate(LeaseRowsTest::newHolder).limit(50).toList();
 
-  @Test
-  void itAgreesWithAMapWhileItGrowsAndShrinksWithHashesThatCollide() {
+  @ParameterizedTest
+  @CsvSource({"60, 5", "4, 50"})
+  void itAgreesWithAMapWhileItGrowsAndShrinksWithHashesThatCollide(int keys, int clients) {
     Random random = new Random(1);
     Map<Row, Long> latestRecall = new HashMap<>();
     for (long step = 1; step < 40_000; step++) {
-      Row row = new Row((random.nextInt(60) - 30) * 16, holders.get(random.nextInt(5)));
+      Row row = new Row((random.nextInt(keys) - 30) * 16, holders.get(random.nextInt(clients)));
       Long state = latestRecall.get(row);
       boolean growing = step / 5000 % 2 == 0;
       if (random.nextInt(20) < (growing ? 12 : 1)) {
