@@ -31,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  * chooses its server, and makes the next attempt at a key that it does not get.
  */
 public final class KeysCall extends Call {
-  private static final int LAST_INDEXES = 256;
+  /** Sending so much again costs as much as a further exchange. */
+  private static final int COSTLY_BYTES = 64 << 10;
+
+  /** A request that has had no reply for so long beyond two round trips stands in a queue. */
+  private static final long QUEUED_NANOS = 5_000_000;
 
   /** Bounds the queries that one reply ends. */
   private static final int MAX_SHARERS = 1024;
@@ -40,8 +44,7 @@ public final class KeysCall extends Call {
   static final class Scratch {
     private final Copy copy = new Copy();
 
-    /** By hash, a copy's index in the request that last offered it. Only a guess. */
-    private final byte[] lastIndexes = new byte[LAST_INDEXES];
+    final Fetches fetches = new Fetches();
 
     /** The size of the largest recent request, so that a new one seldom has to grow. */
     private int expectedKeys = 1;
@@ -57,9 +60,13 @@ public final class KeysCall extends Call {
   private final long mapEpoch;
   private final ArrayList<Want> wants;
   private final AskBatch asks;
+  private final int seat;
   private Source source = Source.UNSENT;
   private int answered;
   private int sharers;
+  private boolean hasLeft;
+  private boolean heard;
+  private boolean takingReply;
   private boolean hasPages;
   private boolean wantsPageAges;
 
@@ -88,6 +95,7 @@ public final class KeysCall extends Call {
     this.mapEpoch = mapEpoch;
     this.wants = new ArrayList<>(scratch.expectedKeys);
     this.asks = new AskBatch(scratch.expectedKeys);
+    this.seat = scratch.fetches.seat(this);
   }
 
   /** Makes this a second read, for keys that their owner stays responsible for. */
@@ -126,10 +134,9 @@ public final class KeysCall extends Call {
       hasPages = true;
       wantsPageAges |= query.needsAges();
     }
-    int bucket = key.hashCode() & (LAST_INDEXES - 1);
-    int same = scratch.lastIndexes[bucket];
+    int same = scratch.fetches.indexOf(key.hashCode());
     if (mayShare(same, key) && !query.hasPlace()) {
-      wants.set(same, wants.get(same).sharedWith(query, slot, refusals));
+      wants.set(same, wants.get(same).sharedWith(query, slot, refusals, false));
       sharers++;
       return;
     }
@@ -138,12 +145,12 @@ public final class KeysCall extends Call {
     int place = toConfirm == 0 ? copies.find(key) : CopySlots.NONE;
     boolean offers = copies.toRevalidate(key, place, connection.number(), copy);
     Payload held = offers ? copy.offer() : null;
-    if (held != null) {
-      scratch.lastIndexes[bucket] = (byte) (wants.size() & Byte.MAX_VALUE);
+    if (!backup && toConfirm == 0) {
+      scratch.fetches.asked(key.hashCode(), seat, wants.size());
     }
     // In this order, a failed allocation cannot leave the two lists out of step.
     Want want =
-        new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, null);
+        new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, false, null);
     wants.ensureCapacity(wants.size() + 1);
     asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
     wants.add(want);
@@ -153,16 +160,57 @@ public final class KeysCall extends Call {
   }
 
   /**
-   * Whether the key is at {@code index} with a copy, so that any answer yields its value. The
+   * Whether the key is at {@code index}, and any answer yields its value. The
    * longer requests wait, the more they share, so a hot key costs less as the load rises.
    */
   private boolean mayShare(int index, Key key) {
     return !backup
+        && index >= 0
         && index < wants.size()
         && wants.get(index).keyHash() == key.hashCode()
         && sharers < MAX_SHARERS
-        && wants.get(index).held() != null
+        && (wants.get(index).held() != null || asks.heldVersion(index) == 0)
         && asks.key(index).equals(key);
+  }
+
+  /**
+   * Has a read wait for this request, which left before it began, if that spares the server more
+   * than it delays the read. The answer may be older than such a <em>follower</em>. So it takes
+   * only a copy that is leased by then (R1), and otherwise asks with the other followers. That
+   * request leaves after it began, so it never follows twice.
+   */
+  boolean tryFollow(Connection server, Query<?> query, int slot, int refusals) {
+    Key key = query.set().key(slot);
+    int index = scratch.fetches.indexOf(key.hashCode());
+    boolean follows =
+        server.equals(connection)
+            && mayShare(index, key)
+            && mayLead(query)
+            && isWorthAwaiting(index, query.startNanos() - sentNanos);
+    if (follows) {
+      wants.set(index, wants.get(index).sharedWith(query, slot, refusals, true));
+      sharers++;
+    }
+    return follows;
+  }
+
+  private boolean mayLead(Query<?> query) {
+    long startNanos = query.startNanos();
+    return hasLeft
+        && responsible
+        && !takingReply // The clocks of the reply must be later than a follower's start.
+        && query.round() == 1
+        && !query.hasPlace()
+        && startNanos - sentNanos >= 0
+        && deadlineNanos - startNanos >= (query.deadlineNanos - startNanos) / 2;
+  }
+
+  private boolean isWorthAwaiting(int index, long outNanos) {
+    Payload held = wants.get(index).held();
+    return held == null
+        || held.length() >= COSTLY_BYTES
+        || asks.wantsLease(index)
+        || (!heard && outNanos > QUEUED_NANOS + 2 * connection.window().fastestReplyNanos());
   }
 
   private void forEachWant(Consumer<Want> action) {
@@ -192,6 +240,7 @@ public final class KeysCall extends Call {
 
   @Override
   public Request send() {
+    hasLeft = true;
     stopGrowing();
     scratch.expectedKeys = Math.max(wants.size(), scratch.expectedKeys - scratch.expectedKeys / 4);
     reads.secondReads().askedOwner(backup ? 0 : wants.size());
@@ -216,6 +265,8 @@ public final class KeysCall extends Call {
 
   @Override
   public boolean onReply(Reply reply) {
+    heard = true;
+    takingReply = true;
     if (reply instanceof Reply.Listed listed) {
       return onReply(reads.pageAsks().fromOldReply(asks.key(0), listed));
     } else if (reply instanceof Reply.Answers part) {
@@ -231,6 +282,7 @@ public final class KeysCall extends Call {
       forEachWant(want -> onDeclined(want, why, cause));
       answered = wants.size();
     }
+    takingReply = false;
     boolean last = answered >= wants.size();
     if (last) {
       resign();
@@ -280,6 +332,7 @@ public final class KeysCall extends Call {
   private void take(AnswerBatch answers, int row, long group) {
     int index = answers.index(row);
     Want want = wants.get(index);
+    scratch.fetches.answered(want.keyHash(), seat, index);
     Payload value = answers.value(row);
     if (largeLength == 0) {
       connection.window().answered(value.length());
@@ -312,7 +365,9 @@ public final class KeysCall extends Call {
       best = ReadSet.onHeap(best); // Or each query would copy it.
     }
     for (Want each = want; each != null; each = each.sharer()) {
-      if (each.needed()) {
+      if (each.follows()) {
+        answerFollower(each, asks.key(index));
+      } else if (each.needed()) {
         count(each, unchanged);
         if (backup && !responsible) {
           reads.secondReads().onWin();
@@ -322,6 +377,15 @@ public final class KeysCall extends Call {
         }
         each.query().answer(each.slot(), version, best, fromNanos, this, group);
       }
+    }
+  }
+
+  private void answerFollower(Want follower, Key key) {
+    if (follower.needed() && copies.isLeased(key, repliedNanos, repliedMillis, copy)) {
+      count(follower, true);
+      follower.query().answer(follower.slot(), copy, this);
+    } else {
+      routeAgain(follower);
     }
   }
 
@@ -338,15 +402,22 @@ public final class KeysCall extends Call {
   /** The copy that was offered has left the table, so the next request offers none. */
   private void askAgain(Want last) {
     for (Want want = last; want != null; want = want.sharer()) {
-      if (responsible && want.needed()) {
-        reads.route(want.query(), want.slot(), want.refusals(), false);
-      }
+      routeAgain(want);
+    }
+  }
+
+  private void routeAgain(Want want) {
+    if (responsible && want.needed()) {
+      reads.route(want.query(), want.slot(), want.refusals(), false);
     }
   }
 
   private boolean learn(Want want, Key key, long version, Payload value, boolean leased) {
     boolean copied = want.copied() || (want.round() > 1 && copies.find(key) != CopySlots.NONE);
     float earlierReads = copied ? 0 : copies.countMiss(want.keyHash());
+    for (Want other = want.sharer(); other != null && !copied; other = other.sharer()) {
+      earlierReads = copies.countMiss(want.keyHash());
+    }
     if (leased && !copied) {
       earlierReads = Math.max(earlierReads, copies.readsToGetIn()); // R5
     }
@@ -374,7 +445,9 @@ public final class KeysCall extends Call {
   }
 
   private void onDeclined(Want want, Refusal why, String cause) {
-    if (responsible && want.needed()) {
+    if (want.follows() && why != Refusal.OVERLOADED) {
+      routeAgain(want); // The cause may have passed before it began.
+    } else if (responsible && want.needed()) {
       reads.declined(want, connection, backup, mapEpoch, why, cause);
     }
   }
@@ -420,6 +493,7 @@ public final class KeysCall extends Call {
   }
 
   private void resign() {
+    scratch.fetches.leave(seat, this);
     stopGrowing();
     if (responsible && backup) {
       reads.leftBackup(wants.size());

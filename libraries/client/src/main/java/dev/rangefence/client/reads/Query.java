@@ -217,6 +217,12 @@ public final class Query<T> extends Operation<T> {
     answered(slot, (long) set.value(slot).length() - heldBytes, call);
   }
 
+  /** Takes a copy that was found leased after the reply to {@code call} had arrived. */
+  void answer(int slot, Copy leased, Call call) {
+    record(slot, leased, call.repliedNanos);
+    answered(slot, set.value(slot).length(), call);
+  }
+
   /** Takes a copy that was found leased after {@code nowNanos}. */
   private void record(int slot, Copy leased, long nowNanos) {
     // Nearly always the version is the one in hand, and its value need not be copied again.

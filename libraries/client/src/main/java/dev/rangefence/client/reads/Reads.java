@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A key goes to its owner, or to its backup while the owner is silent (C2), or to both while it
  * is slow. Any answer is fresh, because its request left after the query began. So a key may be
  * asked for twice, and the first answer wins. For the same reason a key never joins a request that
- * has already left.
+ * has already left. It may {@linkplain KeysCall#tryFollow follow} one.
  */
 public final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
@@ -44,6 +44,7 @@ public final class Reads {
    * @param held the value of the copy whose version it offers. With none, it may offer the query's
    *     own.
    * @param copied whether the key was found to have a copy when it was asked for
+   * @param follows whether it came after the request had left, so that the answer may be too old
    * @param sharer an earlier want of the same key in the same request, which asks for it only once
    */
   record Want(
@@ -54,13 +55,14 @@ public final class Reads {
       @Nullable Payload held,
       int keyHash,
       boolean copied,
+      boolean follows,
       @Nullable Want sharer) {
     boolean needed() {
       return query.needs(slot) && query.round() == round;
     }
 
-    Want sharedWith(Query<?> other, int itsSlot, int itsRefusals) {
-      return new Want(other, itsSlot, other.round(), itsRefusals, held, keyHash, copied, this);
+    Want sharedWith(Query<?> other, int itsSlot, int itsRefusals, boolean late) {
+      return new Want(other, itsSlot, other.round(), itsRefusals, held, keyHash, copied, late, this);
     }
   }
 
@@ -205,6 +207,10 @@ public final class Reads {
 
   private void ask(Connection server, boolean backup, Query<?> query, int slot, int refusals) {
     Key key = query.set().key(slot);
+    KeysCall ahead = scratch.fetches.callOf(key.hashCode());
+    if (!backup && ahead != null && ahead.tryFollow(server, query, slot, refusals)) {
+      return;
+    }
     keysAtBackups += backup ? 1 : 0;
     KeysCall call;
     if (server.listsAlone() && PageNames.isPage(key)) {
