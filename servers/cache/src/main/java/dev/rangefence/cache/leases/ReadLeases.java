@@ -1,5 +1,6 @@
 package dev.rangefence.cache.leases;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.core.Interval;
@@ -39,6 +40,7 @@ public final class ReadLeases {
   private final long limitBytes;
   private final AtomicInteger activeHolders = new AtomicInteger();
   private final AtomicInteger holdersMade = new AtomicInteger();
+  private final Map<Long, List<Runnable>> crowdWrites = new ConcurrentHashMap<>();
   private final LongAdder count = new LongAdder();
   private final SoughtKeys sought = new SoughtKeys();
   private final List<Long> barEndsNanos = new ArrayList<>();
@@ -56,6 +58,9 @@ public final class ReadLeases {
   public CompletableFuture<Void> block(Key key) {
     long id = idOf(key);
     List<ReadLeaseHolder> holders = rowsOf(id).block(id);
+    if (holders.size() >= 64) {
+      crowdWrites.putIfAbsent(id, new ArrayList<>());
+    }
     CompletableFuture<?>[] recalls = new CompletableFuture<?>[holders.size()];
     for (int i = 0; i < recalls.length; i++) {
       recalls[i] = holders.get(i).recall(id);
@@ -66,6 +71,19 @@ public final class ReadLeases {
   public void unblock(Key key) {
     long id = idOf(key);
     rowsOf(id).unblock(id);
+    List<Runnable> ended = crowdWrites.remove(id);
+    if (ended != null) {
+      ended.forEach(Runnable::run);
+    }
+  }
+
+  /** Runs {@code task} after the key's write, if that is recalling a crowd, and says so. */
+  public boolean afterCrowdWrite(Key key, Runnable task) {
+    return crowdWrites.computeIfPresent(idOf(key), (_, held) -> {
+          held.add(task);
+          return held;
+        })
+        != null;
   }
 
   /** Recalls the leases on {@code key}, which nobody waits for. */

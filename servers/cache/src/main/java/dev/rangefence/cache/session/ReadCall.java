@@ -98,6 +98,12 @@ final class ReadCall {
     timed = nextSample == 0;
     startNanos = shared.clock().nanos();
     toLookUp.set(0, size);
+    if (size == 1
+        && request.takesLeases()
+        && shared.leases().afterCrowdWrite(asks.key(0), () -> link.loop().execute(this::resume))) {
+      asks.keep();
+      return;
+    }
     resume();
   }
 
