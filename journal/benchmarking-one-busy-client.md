@@ -37,6 +37,8 @@ The last two rows had 50,000 objects and 2,000 ranges. With the first, Rangefenc
 So the servers get six threads, and a peer's client five. More threads sleep more often, which costs memcached a fifth more CPU. A fleet's servers are woken for nearly every key too, so we accept that,
 but it makes the ratio of CPU kinder to us than the rig's. `--server-cores 3 --client-cores 5 --peer-loops 3` gives the rig's shape.
 
+Until later, [a fault](spells-of-writes.md#where-the-time-goes) left three of our six serving threads idle.
+
 The peers' servers load the OpenSSL that comes with Valkey, since the system's 3.0 would slow them. memcached now has a TLS write buffer of 256 KB, as in the rig.
 
 ## Other differences from the rig

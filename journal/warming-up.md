@@ -31,3 +31,19 @@ links to storage.
 
 A join still shows. The rehearsal does not reach the client of storage or listings, and a third of all ranges then move
 within a second. The first servers of a cluster do not rehearse at all.
+
+## A first spell of writes
+
+The rehearsal's commits took no time and its keys were equally popular, so no reader met a mark, and nobody asked for a pause. It now has two hot keys, commits that take time, conditions and pauses.
+
+Two servers ran 30 s of steady load, and then eight spells of 1.5 s. Each row is one run on a crowded machine, so trust the counts more than the times.
+
+| In the first spell | Deoptimizations | Classes loaded | CPU, to that of the last three | Query p99, ms; and in the last three |
+|---|---|---|---|---|
+| No rehearsal | 58 | 50 | 1.38 | 60; 20 to 22 |
+| The rehearsal | 17 | 21 | 1.26 | 35; 13 to 20 |
+| No rehearsal, and `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 3 | 38 | 1.20 | 23; 19 to 21 |
+
+The target of 1.5 times a later spell's p99 is not shown to be met. Spells in the middle of each run reached 31 to 59 ms.
+Those flags make the compiler keep branches that were never taken, and would help a cluster's first servers too. We did not ship them: in another pair of runs, with storage under them as well, later spells had 64 to 102 ms against 19 to 37.
+That may have been the host, so they deserve a quiet machine. Storage nodes and the client of storage still meet their first spell cold. [Clients rehearse too](warming-a-client-up.md).
