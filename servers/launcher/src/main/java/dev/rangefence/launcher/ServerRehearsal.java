@@ -1,5 +1,7 @@
 package dev.rangefence.launcher;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Address;
@@ -26,6 +28,7 @@ import java.util.List;
  * certificates and later deletes.
  */
 final class ServerRehearsal {
+  private static final int CONTENDED_ROUNDS = 5;
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final Path folder = Path.of(System.getProperty("java.io.tmpdir"));
@@ -61,6 +64,25 @@ final class ServerRehearsal {
           .thenCompose(_ -> client.getAllAsync(List.of(Key.of("key"), Key.of("absent"))))
           .exceptionally(_ -> List.of())
           .join();
+      contend(client);
+    }
+  }
+
+  /** Or a server's first spell of writes would load classes while readers wait. */
+  private static void contend(RangefenceClient client) {
+    List<Key> keys = List.of(Key.of("key"), Key.of("other"));
+    for (int round = 0; round < CONTENDED_ROUNDS; round++) {
+      CompletableFuture<?> writes =
+          CompletableFuture.allOf(
+              Stream.concat(keys.stream(), keys.stream())
+                  .map(key -> client.putAsync(key, Bytes.utf8("value")))
+                  .toArray(CompletableFuture<?>[]::new));
+      while (!writes.isDone()) {
+        client.getAllAsync(keys).exceptionally(_ -> List.of()).join();
+      }
+      if (writes.isCompletedExceptionally()) {
+        return;
+      }
     }
   }
 
