@@ -69,7 +69,7 @@ Like a pause, it only delays a write that has not been sent, so no answer's trut
 ### Pausing fewer keys
 
 A third round sent a pause and its end to every owner of the query's keys. Leaving out the quiet ones saves 5% of a busy client's messages. The prototype always left them out.
-A read of 1,000 keys that are each written now and then would not end that way, since each round is spoilt by another key. So the fifth round pauses all, and so does a slow read.
+A read of 1,000 keys that are each written now and then would not end that way, since each round is spoilt by another key. We first paused all from the fifth round, which the tables have, but that cost such a read two rounds, and its test showed it. Now a read pauses all once a quiet key has changed, or once it is slow.
 
 ### Not built
 

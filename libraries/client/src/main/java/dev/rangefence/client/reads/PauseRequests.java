@@ -19,11 +19,6 @@ import java.util.concurrent.CompletableFuture;
 public final class PauseRequests {
   private static final int FIRST_TRY_WITH_PAUSES = 3;
 
-  /** Among many keys, each round may be spoilt by another that had been quiet. */
-  private static final int FIRST_ROUND_THAT_PAUSES_ALL = 5;
-
-  private static final long QUIET_NANOS = 1_000_000_000;
-
   /** A read that has taken this long cannot afford a try that is likely to fail. */
   private static final long SLOW_NANOS = 400_000_000;
 
@@ -57,21 +52,20 @@ public final class PauseRequests {
   }
 
   /**
-   * On the loop, before this round asks for its keys. It leaves quiet keys out at first, since each
+   * On the loop, before a round asks for its keys. It leaves quiet keys out at first, since each
    * server that is asked costs two messages.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a task.
-  void request(ReadSet set, int round) {
+  void request(ReadSet set) {
     if (number == 0) {
       number = reads.nextNumber();
       read.whenComplete((result, failure) -> reads.loop().execute(this::resume));
     }
     Map<Connection, Set<Long>> byOwner = new LinkedHashMap<>();
     Map<Connection, Set<Long>> byBackup = new LinkedHashMap<>();
-    boolean all =
-        round >= FIRST_ROUND_THAT_PAUSES_ALL || reads.clock().nanos() - startNanos > SLOW_NANOS;
+    boolean slow = reads.clock().nanos() - startNanos > SLOW_NANOS;
     for (int slot = 0; slot < set.size(); slot++) {
-      if (!all && set.wasQuietFor(slot, QUIET_NANOS)) {
+      if (!slow && !set.mayChange(slot)) {
         continue;
       }
       Key key = set.key(slot);

@@ -183,7 +183,7 @@ public final class Query<T> extends AdmittedRead<T> {
   private void ask() {
     if (pauses != null && pauses.isOn()) {
       // Also the keys that this round leaves alone, which are the ones that changed last.
-      pauses.request(set, round);
+      pauses.request(set);
     }
     for (int slot = 0; slot < set.size(); slot++) {
       if (isOpen(slot)) {

@@ -30,6 +30,7 @@ public final class ReadSet {
 
   private static final int MIN_GROWN_SLOTS = 32;
   private static final Payload[] NO_VALUES = {};
+  private static final long QUIET_NANOS = 1_000_000_000;
   private static final Timed[] NO_TIMES = {};
 
   /**
@@ -77,6 +78,9 @@ public final class ReadSet {
 
   /** If there is one, it gets each answer at once, and the set holds no value. */
   private final @Nullable ProvisionalReader provisional;
+
+  /** Among many keys, each round may be spoilt by another that had been quiet. */
+  private boolean quietKeyChanged;
 
   private boolean contradicted;
   private long clockCheckNanos;
@@ -236,6 +240,7 @@ public final class ReadSet {
   }
 
   private void put(int slot, long encoded, Payload value, long from, long until, long group) {
+    quietKeyChanged |= isQuiet(slot) && from > timed(slot).from() && from > -QUIET_NANOS;
     answered += isAnswered(slot) ? 0 : 1;
     versions[slot] = encoded ^ Long.MIN_VALUE;
     if (holdsValues()) {
@@ -354,9 +359,14 @@ public final class ReadSet {
     return spans.review();
   }
 
-  /** Whether the slot's answer is a leased copy, or is known to be older than {@code nanos}. */
-  boolean wasQuietFor(int slot, long nanos) {
-    return isAnswered(slot) && (timed(slot).equals(Timed.HIT) || timed(slot).from() <= -nanos);
+  /** Whether writes of this slot are likely to spoil the next round (S5). */
+  boolean mayChange(int slot) {
+    return quietKeyChanged || !isQuiet(slot);
+  }
+
+  private boolean isQuiet(int slot) {
+    return isAnswered(slot)
+        && (timed(slot).equals(Timed.HIT) || timed(slot).from() <= -QUIET_NANOS);
   }
 
   boolean cameInFrameOfHits(int slot) {
