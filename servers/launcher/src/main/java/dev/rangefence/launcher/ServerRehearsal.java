@@ -1,7 +1,5 @@
 package dev.rangefence.launcher;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Address;
@@ -21,6 +19,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Loads the classes that servers need until they serve, for the start script to archive. It runs a
