@@ -6,6 +6,7 @@ import dev.rangefence.cli.admin.ChurnCommand;
 import dev.rangefence.cli.admin.ControllersCommand;
 import dev.rangefence.cli.admin.CreateCommand;
 import dev.rangefence.cli.admin.DrainCommand;
+import dev.rangefence.cli.admin.FrontCommand;
 import dev.rangefence.cli.admin.LocateCommand;
 import dev.rangefence.cli.admin.MoveCommand;
 import dev.rangefence.cli.admin.RangeCommand;
@@ -74,6 +75,7 @@ public final class Main {
           StorageCommand.class,
           CacheCommand.class,
           GatewayCommand.class,
+          FrontCommand.class,
           CertsCommand.class,
           UserCommand.class,
           FaultCommand.class,
