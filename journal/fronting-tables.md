@@ -1,0 +1,56 @@
+# Fronting a team's existing tables
+
+## The problem
+
+Tried as a catalog's platform team would try it, Rangefence was not adopted, above all because the team had to give up its tables, joins and transactions.
+None of the caches that we compared is both fresh and in front of existing tables. The rules that came of this are F1 to F9 in `docs/protocol.md`.
+
+## The mark
+
+| Option | |
+|---|---|
+| A trigger has a durable mark written to the cluster | A prototype took 6.7 to 7.1 ms a commit, and 1,153 to 1,498 commits a second. It went stale when a mark was lost or a backup restored. |
+| The trigger checks the range's guard | One stalled transaction blocks every move. |
+| **An advisory lock is the mark, and values are only in memory** | The prototype took 1.2 to 1.3 ms, and 3,883 to 4,845 commits a second, with a read standing in for the drop. A lock cannot be lost or restored. |
+
+## How the relay learns a key
+
+Only a transaction's locks can be seen before it commits.
+
+- The prototype sent a SHA-256 hash, which was to be the key's position too. But positions are XXH3, on disk and in every client. A second function would cost every key a test, break stored keys under `sql/`, and shut out older clients.
+- XXH3 in PL/pgSQL needs 128-bit products in `numeric`, and the cache would need a way to drop by hash. We did not build it.
+- **The writer spells the key out,** six bytes to a lock. The cache then drops an ordinary `Key`, and routing, tags and recalls are unchanged. The price is a limit of 512 bytes, and more rounds for bulk jobs with long keys. Anybody can read `pg_locks`, so the bytes are masked.
+
+## The owner's side
+
+A fronted database has no guards and no versions, so none of `Store`'s calls fits it. It has an interface of its own, `FrontedStore`, with four calls. Misses and drops are in `FrontedKeys`. Entries, hits, read leases and hand-overs are the usual ones.
+
+- **The generation is folded into the entry's tenure id,** by XOR. The comparison of C1 then fails when either has ended, so nothing is swept. A hand-over adopts an entry only if both servers are in one generation, with no new field. We first thought of putting the generation in the version, which left 31 random bits: about one wrong "unchanged" a week at 3,500 writes a second.
+- **A link's read leases share one deadline.** So the database's lease must cap it, yet an outage of the database must not end the leases of other keys. The server recalls everything and then lifts the cap. It also uses a new lease only if that outlasts the deadlines that it gave before the cap. The model has a planted bug for each.
+- **A key with no rows is `[]`.** Absences have bounds, stamps and key sets, none of which means anything here.
+- **The version says that a key is fronted,** and whether the answer was kept. The client needs no setting, and `sql/` stays an ordinary prefix elsewhere. A version made from the value's hash would let a fleeting answer be confirmed, but values come back, and the model shows the torn read.
+
+## What the prototype got wrong
+
+We found these by reading it. Each has a test on real PostgreSQL.
+
+- Its trigger called `nextval`, which changes what the application's `lastval()` returns. Tickets are now random, and sequences are only set.
+- "Closed" survived a dump and a cold copy, so a commit on the copy did not wait for the leases of the original. The closed state now names the server's start and the sequence's file.
+- It compared the tables' shape before and after each DDL command. A transaction at repeatable read sees neither if its snapshot is old. The shape is now compared with the one that the generation was opened on, which is in a sequence.
+- A function takes its snapshot before it locks the table, so it finds a table empty that was truncated and filled meanwhile. Reads now lock first.
+- After `ALTER TYPE` or a rename of the key's column, the trigger would have failed the application's writes.
+
+`DETACH PARTITION CONCURRENTLY` hides rows in a commit before its end. Refusing partitioned tables or the statement were the other options. The event trigger at the start cannot see the parse tree, but the statement cannot run in a function and keywords cannot be escaped.
+So a search of the query's text has no false negative, and a false positive costs one closing.
+
+That was not all. After seven minutes, the first long `verify front` read a row of a partition that SQL no longer showed. Our reader's query had a generic plan.
+PostgreSQL plans under the statement's snapshot, so a plan that was made just after the detach's first commit, under a snapshot from before it, included the partition, and was kept until the second commit.
+A partitioned table's query is now planned each time. `DdlTest` holds that moment, and fails without the fix.
+
+Another bug was ours: a relay whose session outlived `remove` and `add` unmasked keys with the old secret, dropped nonsense, and acknowledged. We found it by reading, after `verify front` had passed.
+
+## Left open
+
+- A cache server without `--front` answers "not found". Only the controllers could make the setting the cluster's.
+- The event triggers call functions of the tables' owner, who could thus run code as a superuser. Functions owned by another role would need a superuser for `remove` too.
+- All tables share one generation, so DDL on one empties the others.
