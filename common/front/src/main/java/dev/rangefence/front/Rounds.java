@@ -2,11 +2,11 @@ package dev.rangefence.front;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.rangefence.core.Key;
 import dev.rangefence.store.FrontedStore.Owners;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 
 /**
  * The relay's work in one session (F3, F4). A round takes all the writers that wait, has their keys
@@ -23,7 +24,10 @@ import java.util.concurrent.TimeoutException;
  * the next round. A ticket is acknowledged only in the session that saw it.
  */
 final class Rounds {
-  /** A drop that takes longer keeps only its own writer waiting, for a later round. */
+  /**
+   * A drop that takes longer keeps only the writers of that owner's keys waiting, for a later
+   * round.
+   */
   private static final long PATIENCE_MILLIS = 5;
 
   private final Session session;
@@ -54,22 +58,22 @@ final class Rounds {
             takeSpent(),
             gate,
             hasBell);
-    List<CompletableFuture<Void>> started = new ArrayList<>();
     waiting.clear();
-    for (Posts.Post post : seen) {
-      waiting.add(post.twin());
-      if (!drops.containsKey(post.twin())) {
-        started.add(owners.drop(post.keys()));
-        drops.put(post.twin(), started.getLast());
-      }
-    }
+    seen.forEach(post -> waiting.add(post.twin()));
+    List<Posts.Post> fresh = seen.stream().filter(post -> !drops.containsKey(post.twin())).toList();
+    Map<Key, CompletableFuture<Void>> started =
+        owners.drop(fresh.stream().flatMap(post -> post.keys().stream()).toList());
+    fresh.forEach(post -> drops.put(post.twin(), allOf(post.keys().stream().map(started::get))));
     drops.entrySet().removeIf(drop -> drop.getValue().isDone() && !waiting.contains(drop.getKey()));
     try {
-      CompletableFuture.allOf(started.toArray(CompletableFuture[]::new))
-          .get(PATIENCE_MILLIS, MILLISECONDS);
+      allOf(started.values().stream()).get(PATIENCE_MILLIS, MILLISECONDS);
     } catch (TimeoutException | ExecutionException late) {
       // Only the drops that have succeeded are acknowledged.
     }
+  }
+
+  private static CompletableFuture<Void> allOf(Stream<CompletableFuture<Void>> drops) {
+    return CompletableFuture.allOf(drops.toArray(CompletableFuture[]::new));
   }
 
   private long[] toAcknowledge() {

@@ -14,6 +14,7 @@ import dev.rangefence.store.FrontedStore.Standing;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -200,14 +201,14 @@ abstract class Stage implements FrontedStore.Owners {
   }
 
   @Override
-  public final CompletableFuture<Void> drop(List<Key> keys) {
-    List<String> names = keys.stream().map(key -> key.toUtf8().substring("sql/".length())).toList();
-    dropped.addAll(names);
-    return CompletableFuture.allOf(
-        names.stream()
-            .filter(heldDrops::containsKey)
-            .map(heldDrops::get)
-            .toArray(CompletableFuture[]::new));
+  public final Map<Key, CompletableFuture<Void>> drop(Collection<Key> keys) {
+    Map<Key, CompletableFuture<Void>> done = new HashMap<>();
+    for (Key key : keys) {
+      dropped.add(key.toUtf8().substring("sql/".length()));
+      done.put(
+          key, heldDrops.getOrDefault(dropped.getLast(), CompletableFuture.completedFuture(null)));
+    }
+    return done;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,8 +46,8 @@ public interface FrontedStore extends AutoCloseable {
     /** This server's cluster, or null while it is not a working member. */
     @Nullable ClusterId cluster();
 
-    /** Completes once no server or client has a value of these keys from before the call (F3). */
-    CompletableFuture<Void> drop(List<Key> keys);
+    /** Each completes once no server or client has a value of its key from before the call (F3). */
+    Map<Key, CompletableFuture<Void>> drop(Collection<Key> keys);
 
     /** Why some drop would not complete just now. */
     CompletableFuture<Optional<String>> trouble();

@@ -74,7 +74,10 @@ final class SimFrontedDatabase {
     boolean asks = generation != FrontedStore.NO_GENERATION && patience.isPositive();
     if (asks && !relays.isEmpty()) {
       Owners relay = relays.get(random.nextInt(relays.size()));
-      soon(() -> relay.drop(List.copyOf(changes.keySet())).thenAccept(told::complete));
+      soon(() ->
+          CompletableFuture.allOf(
+                  relay.drop(changes.keySet()).values().toArray(CompletableFuture[]::new))
+              .thenAccept(told::complete));
     }
     world.after(
         asks ? patience : Duration.ZERO,

@@ -1,5 +1,7 @@
 package dev.rangefence.cache.front;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.cache.front.DropMessage.Drop;
 import dev.rangefence.cache.front.DropMessage.Dropped;
 import dev.rangefence.cache.keys.Futures;
@@ -15,10 +17,13 @@ import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.store.FrontedStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -62,49 +67,43 @@ final class Drops implements FrontedStore.Owners {
   }
 
   @Override
-  public CompletableFuture<Void> drop(List<Key> keys) {
-    Job job = new Job(keys.size());
-    loop.execute(() -> job.send(keys, 0));
-    return job.done;
+  public Map<Key, CompletableFuture<Void>> drop(Collection<Key> keys) {
+    Map<Key, CompletableFuture<Void>> done = new LinkedHashMap<>();
+    keys.forEach(key -> done.putIfAbsent(key, new CompletableFuture<>()));
+    loop.execute(() -> send(List.copyOf(done.keySet()), done, 0));
+    return done;
   }
 
-  private final class Job {
-    final CompletableFuture<Void> done = new CompletableFuture<>();
-    private int left;
-
-    Job(int keys) {
-      this.left = keys;
+  private void send(List<Key> keys, Map<Key, CompletableFuture<Void>> done, int failures) {
+    RangeMap map = ownership.map();
+    Map<Optional<CacheServer>, List<Key>> byOwner = new LinkedHashMap<>();
+    for (Key key : keys) {
+      Optional<CacheServer> owner = Optional.ofNullable(map.ownerAt(key.position()));
+      byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(key);
     }
+    byOwner.forEach((owner, sent) ->
+        Futures.whenDone(
+            owner.isEmpty()
+                ? CompletableFuture.<DropMessage>completedFuture(new Dropped(sent))
+                : caller.call(owner.get().address(), new Drop(sent), TIMEOUT),
+            loop,
+            (reply, _) ->
+                settle(sent, reply instanceof Dropped it ? it.unowned() : sent, done, failures)));
+  }
 
-    void send(List<Key> keys, int failures) {
-      RangeMap map = ownership.map();
-      Map<Optional<CacheServer>, List<Key>> byOwner = new LinkedHashMap<>();
-      for (Key key : keys) {
-        Optional<CacheServer> owner = Optional.ofNullable(map.ownerAt(key.position()));
-        byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(key);
-      }
-      byOwner.forEach((owner, sent) -> {
-        if (owner.isEmpty()) {
-          settle(sent, sent, failures);
-        } else {
-          Futures.whenDone(
-              caller.call(owner.get().address(), new Drop(sent), TIMEOUT),
-              loop,
-              (reply, _) ->
-                  settle(sent, reply instanceof Dropped it ? it.unowned() : sent, failures));
-        }
-      });
-    }
-
-    private void settle(List<Key> sent, List<Key> failed, int failuresBefore) {
-      stuck += failed.size() - (failuresBefore > 0 ? sent.size() : 0);
-      left -= sent.size() - failed.size();
-      if (left == 0) {
-        done.complete(null);
-      } else if (!failed.isEmpty() && !closed) {
-        int failures = Math.min(MAX_PAUSE_MILLIS, failuresBefore + 1);
-        loop.schedule(Duration.ofMillis(failures), () -> send(failed, failures));
-      }
+  private void settle(
+      List<Key> sent,
+      List<Key> failed,
+      Map<Key, CompletableFuture<Void>> done,
+      int failuresBefore) {
+    stuck += failed.size() - (failuresBefore > 0 ? sent.size() : 0);
+    Set<Key> left = new HashSet<>(failed);
+    sent.stream()
+        .filter(key -> !left.contains(key))
+        .forEach(key -> requireNonNull(done.get(key)).complete(null));
+    if (!failed.isEmpty() && !closed) {
+      int failures = Math.min(MAX_PAUSE_MILLIS, failuresBefore + 1);
+      loop.schedule(Duration.ofMillis(failures), () -> send(failed, done, failures));
     }
   }
 
