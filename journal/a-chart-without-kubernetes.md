@@ -38,4 +38,5 @@ Different roles do roll at once when one value changes them all. The test does t
 ## The test
 
 `deploy/test` reads the rendered manifests, and acts on the fields that the chart relies on: variables and their expansion, Secrets as links, claims with `lost+found`, probes, the order of starts, the grace period, and which pods a Service names. It gives each start a new loopback address, and the JVMs a hosts file.
+Its first run used up the job's eleven tries before a controller listened, since `create` fails at once on a refused connection. The stand-in now waits between tries, as Kubernetes does.
 It proves that our commands and probes fit together. It cannot show that Kubernetes accepts the manifests, since no schema of its API is at hand.

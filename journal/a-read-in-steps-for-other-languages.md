@@ -36,6 +36,18 @@ An absence counts as the same absence, whatever came and went: all that matters 
 redis-py resends a command when its connection breaks. The write itself is safe, since it names a version. But its second copy is answered `CONFLICT` although the first committed, and "nothing changed" would be false.
 So the Python client takes a connection from the pool and sends a write once: no connection means refused, and no reply unknown. node-redis resends nothing, and has separate errors for commands that it never sent.
 
+## What it costs
+
+One run of `bench groups --parts hot --users 2000 --tables 5000 --warm-up 25s --python PROGRAM`, with the cluster, PostgreSQL and the callers on four cores of a busy machine. All 8,056 answers agreed with SQL's.
+
+| From Python, three turns | p50, µs | p99, µs |
+|---|---|---|
+| `snapshot`, in four round trips or more | 859; 1,019; 852 | 3,844; 4,583; 3,394 |
+| One prepared SQL query | 206; 202; 156 | 1,743; 1,797; 827 |
+
+The aim was a median under 1 ms, and one turn missed it. **From Python, SQL is still four to five times quicker.** The same check takes 14 to 22 µs from Java, so we take the rest to be round trips and redis-py, but did not profile it.
+A client that remembered what a check asked for last time could send all of it in the first step.
+
 ## Left out
 
 The Python client has no asyncio form. Neither client pages through a prefix of over 131,072 keys; `RF.LIST` does.

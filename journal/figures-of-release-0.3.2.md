@@ -56,8 +56,9 @@ Run `bench scoreboard` on this same code before judging a change by it.
 
 - The `async` and `blocking` parts finished their 16 cases in 543 and 575 s, with no stale or torn answer. 782 operations failed, all in loading and warm-up. So a whole run may come close to 30 minutes.
 - The other two parts, for the gateway and linked mode, did not finish. In one, storage elected no leader within 30 s. In the other, a load generator ended in `crowd`.
-  **That is a fault of the benchmark, and is still open.** Run again with 200 B values, a generator ran out of heap while loading. The likely cause is that 600 clients of the gateway each open up to nine connections with 256 KB of buffers.
-  With 4 MiB more for each client (e894629f, kept in history and not shipped) the heap held, but the gateway's port refused connections before loading ended. We do not know whether the gateway died or our time limit ended it. Loading through the Java client, with few writes open, would avoid both.
+  That was a fault of the benchmark. Run again with 200 B values, a generator ran out of heap while loading. The likely cause is that 600 clients of the gateway each open up to nine connections with 256 KB of buffers.
+  With 4 MiB more for each client (e894629f, kept in history and not shipped) the heap held, but the gateway's port refused connections before loading ended. We do not know whether the gateway died or our time limit ended it.
+  A process's clients now share one pool of 128 writers, and `crowd` and `flash` then finish with 200 B values, with no error.
 - Only the order of the rows is worth keeping, as a hint. `crowd`, `contended` and `revoke` were furthest behind, through both interfaces. Rangefence used 1.1 to 3.7 times the CPU of the cheaper peer in every row.
 
 An earlier form of the scoreboard ran `flash` with 20 KB values on a quiet host, in four client processes that were still compiling. Our p99 was 56 ms against memcached's 3.0 through `async`, 17 against 2.0 through `blocking`,

@@ -145,6 +145,6 @@ A client that is closed after a full heap can take seconds to close, and leaves 
 
 Each test, scenario, model and audit check that lost lines was compared with its successor. `ClientRacesTest` had come to compare one byte of a value, and compares all again. These are weaker than before:
 
-- `FanOutTest.quietLinks` failed at 14.27 messages a query, against 14. That limit now only aborts the test, and the hard limits on its parts add up to 15.
+- `FanOutTest.quietLinks` failed at 14.27 messages a query, against 14. That limit now only aborts the test, and the hard limits on its parts add up to 15. After this check, the change that broke it was taken out, and the limit put back.
 - The write flood of the new `OverloadTrialTest` missed two of its five targets, and those two now only abort it. Their hard limits are 1.5 times the waits that were measured.
 - `audit/run --contended` counts as exercised once any read has taken a second round. That does not show that a write was paused (S5).
