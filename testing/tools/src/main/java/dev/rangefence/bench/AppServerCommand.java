@@ -81,9 +81,7 @@ final class AppServerCommand implements Callable<Integer> {
 
   @Option(
       names = "--quick",
-      description =
-          "For comparing two commits: a third of the objects, four turns, one cold start and no"
-              + " floor.")
+      description = "For comparing two commits: four turns, one cold start and no floor.")
   boolean quick;
 
   @Option(
@@ -107,11 +105,12 @@ final class AppServerCommand implements Callable<Integer> {
       description = "I/O threads in a peer's client. Default: ${DEFAULT-VALUE}.")
   int peerLoops = 5;
 
+  /** With a third as many, the client's growing room holds so many that too few keys travel. */
   @Option(
       names = "--objects",
       paramLabel = "N",
-      description = "The real objects that stand for 300 million. Default: 300000.")
-  @Nullable Integer objects;
+      description = "The real objects that stand for 300 million. Default: ${DEFAULT-VALUE}.")
+  int objects = 300_000;
 
   @Option(
       names = "--values",
@@ -209,7 +208,7 @@ final class AppServerCommand implements Callable<Integer> {
   private void validate(int turns, int coldStarts) {
     require(servers >= 2 && servers <= MAX_SERVERS, "--servers must be 2 to " + MAX_SERVERS);
     require(
-        objects == null || (objects >= LEAST_OBJECTS && objects <= 100_000_000),
+        objects >= LEAST_OBJECTS && objects <= 100_000_000,
         "--objects must be " + LEAST_OBJECTS + " to 100000000");
     require(peerLoops >= 1, "--peer-loops must be at least 1");
     require(rate >= 1, "a load must be at least 1 query a second");
@@ -244,9 +243,7 @@ final class AppServerCommand implements Callable<Integer> {
   }
 
   private TrafficSpec traffic(Shape part) {
-    Workload workload =
-        Workload.ofFleet(part, requireNonNullElse(objects, quick ? 100_000 : 300_000));
-    return new TrafficSpec(workload, null, values, 1, Share.ALL, seed);
+    return new TrafficSpec(Workload.ofFleet(part, objects), null, values, 1, Share.ALL, seed);
   }
 
   /** The floor always encrypts. The systems can be compared without it, so it may be missing. */
