@@ -1,5 +1,4 @@
 import dev.rangefence.client.Copies;
-import dev.rangefence.client.InPlaceRead;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.core.Key;
@@ -7,6 +6,7 @@ import dev.rangefence.net.Loops;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Clients that share their copies, in so little memory that each place is soon used again. */
 final class Sharers {
@@ -14,25 +14,21 @@ final class Sharers {
 
   private final List<Caller> callers = new ArrayList<>();
 
-  private static final class Each extends Library.Reader implements InPlaceRead {
+  private static final class Begun extends Library.Reader {
     private final List<String> names;
-    private final CompletableFuture<Throwable> end = new CompletableFuture<>();
+    private final CompletableFuture<Throwable> end;
     private long endNanos;
 
-    Each(List<String> names) {
+    Begun(RangefenceClient client, List<String> names) {
       super(names.size());
       this.names = names;
-    }
-
-    @Override
-    public List<Key> keys() {
-      return names.stream().map(Key::of).toList();
-    }
-
-    @Override
-    public void ended(Throwable failure) {
-      endNanos = System.nanoTime();
-      end.complete(failure);
+      this.end =
+          client
+              .readInPlace(names.stream().map(Key::of).toList(), this)
+              .handle((found, failure) -> {
+                endNanos = System.nanoTime();
+                return failure;
+              });
     }
   }
 
@@ -51,19 +47,18 @@ final class Sharers {
 
   void start(Load load) {
     for (Caller caller : callers) {
-      load.repeat(2, 40, () -> readEach(caller));
+      load.repeat(2, 40, () -> readTogether(caller));
       load.repeat(1, 10, () -> caller.read(someKeys()));
       load.repeat(1, 200, () -> caller.read(Load.keys("large", Load.random(2), 1)));
     }
   }
 
-  /** The reads of one call often name the same keys. */
-  private static void readEach(Caller caller) {
+  /** Reads that are open together often name the same keys. */
+  private static void readTogether(Caller caller) {
     RangefenceClient client = ((Library) caller.door()).client();
-    List<Each> reads = List.of(new Each(someKeys()), new Each(someKeys()), new Each(someKeys()));
     long startNanos = System.nanoTime();
-    client.readEach(reads);
-    for (Each read : reads) {
+    List<Begun> reads = Stream.generate(() -> new Begun(client, someKeys())).limit(3).toList();
+    for (Begun read : reads) {
       Throwable failure = read.end.join();
       if (failure != null && !(failure instanceof ReadException)) {
         throw new IllegalStateException(failure);
@@ -76,7 +71,7 @@ final class Sharers {
           caller.noteNoAnswer(read.names.get(i), "failed", startNanos, read.endNanos);
         }
       }
-      Caller.count("reads through readEach", failure == null ? 1 : 0);
+      Caller.count("reads begun together", failure == null ? 1 : 0);
     }
   }
 

@@ -19,7 +19,7 @@ WAYS = ("leased reads of the holder", "keys read in place", "reads that shared a
         "reads held back until a later write had passed", "copies that a backup confirmed",
         "values that a backup sent", "closed clients whose leases held up no write", "pipelines in RESP3",
         "values withdrawn from a provisional reader", "functions that were run again")
-WAYS_OF_FULL_RUNS = ("reads through readEach", "large values that were announced", "writes refused in a surge",
+WAYS_OF_FULL_RUNS = ("reads begun together", "large values that were announced", "writes refused in a surge",
                      "copies that outlasted a lapse")
 Event = namedtuple("Event", "what start end detail")
 RECORD = []  # Forked workers inherit it, which is far quicker than sending it to each.

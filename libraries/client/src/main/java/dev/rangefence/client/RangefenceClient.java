@@ -1,12 +1,10 @@
 package dev.rangefence.client;
 
-import dev.rangefence.client.reads.InPlaceReads;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Causes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -117,25 +115,6 @@ public interface RangefenceClient extends AutoCloseable {
           }
           return found;
         });
-  }
-
-  /**
-   * Starts many reads at once, such as the requests that have arrived together. Each is a snapshot
-   * of its own and ends by itself, as with {@link #readInPlace(List, ValueReader)}, but its caller
-   * needs no future, and the copies of all are looked up side by side.
-   */
-  default void readEach(List<? extends InPlaceRead> reads) {
-    readEach(reads, readTimeout());
-  }
-
-  /** As {@link #readEach(List)}, with a timeout of its own for each read. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Each read hears of its own end.
-  default void readEach(List<? extends InPlaceRead> reads, Duration timeout) {
-    for (InPlaceRead read : reads) {
-      readInPlace(read.keys(), read, timeout)
-          .whenComplete((found, failure) ->
-              InPlaceReads.end(read, failure == null ? null : Causes.unwrap(failure)));
-    }
   }
 
   /**

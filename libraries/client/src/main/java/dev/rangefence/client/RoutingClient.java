@@ -9,7 +9,6 @@ import dev.rangefence.client.operations.OpenOperations;
 import dev.rangefence.client.operations.Operation;
 import dev.rangefence.client.operations.Retries;
 import dev.rangefence.client.operations.Ticker;
-import dev.rangefence.client.reads.InPlaceReads;
 import dev.rangefence.client.reads.PageAsks;
 import dev.rangefence.client.reads.PendingScan;
 import dev.rangefence.client.reads.Query;
@@ -46,11 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RoutingClient implements RangefenceClient {
   private static final long REPORT_PAUSE_NANOS = 250_000_000;
-
-  /**
-   * Their copies are loaded side by side, and still fit the processor's cache when they are read.
-   */
-  private static final int READS_AT_ONCE = 32;
 
   private final ClientSettings settings;
   private final Loop loop;
@@ -150,46 +144,6 @@ final class RoutingClient implements RangefenceClient {
     return reader instanceof ProvisionalReader willing ? willing : null;
   }
 
-  @Override
-  public void readEach(List<? extends InPlaceRead> each, Duration timeout) {
-    InPlaceRead[] all = each.toArray(new InPlaceRead[0]);
-    Key[][] keys = new Key[all.length][];
-    for (int i = 0; i < all.length; i++) {
-      keys[i] = toArray(all[i].keys());
-    }
-    int count = 0;
-    for (int i = 0; i < all.length; i++) {
-      Failure tooMany = Failure.ifTooManyKeys(keys[i].length, Limits.MAX_KEYS_PER_READ);
-      if (tooMany == null) {
-        all[count] = all[i];
-        keys[count++] = keys[i];
-      } else {
-        InPlaceReads.end(all[i], tooMany.toReadException());
-      }
-    }
-    for (int first = 0; first < count; first += READS_AT_ONCE) {
-      readEach(all, keys, first, Math.min(count, first + READS_AT_ONCE), timeout);
-    }
-  }
-
-  private void readEach(InPlaceRead[] all, Key[][] keys, int first, int end, Duration timeout) {
-    Lookups lookups = prepare(keys, first, end);
-    long nowMillis = clock.wallMillis();
-    long nowNanos = clock.nanos();
-    long deadlineNanos = after(nowNanos, timeout);
-    for (int i = first; i < end; i++) {
-      InPlaceRead one = all[i];
-      ProvisionalReader atOnce = provisional(one);
-      ReadSet set = new ReadSet(keys[i], atOnce, reads.clusterNumber(), nowNanos, nowMillis);
-      Function<ReadSet, Integer> result =
-          atOnce == null ? same -> same.lendTo(one) : ReadSet::found;
-      Query<Integer> query = new Query<>(reads, set, result, null, deadlineNanos);
-      query.tell(one);
-      begin(query, keys[i], lookups, nowNanos, nowMillis);
-    }
-    putBack(lookups);
-  }
-
   private static Key[] toArray(List<Key> keyList) {
     Key[] keys = keyList.toArray(new Key[0]);
     for (Key key : keys) {
@@ -219,41 +173,30 @@ final class RoutingClient implements RangefenceClient {
     return read(query, keys, nowNanos, nowMillis);
   }
 
-  /** Begins a query that stands alone, or is a step. */
+  /**
+   * Begins a query that stands alone, or is a step. Leased copies answer it if they are enough, and
+   * otherwise the loop does.
+   */
   <T> CompletableFuture<T> read(Query<T> query, Key[] newKeys, long nowNanos, long nowMillis) {
-    Lookups lookups = prepare(new Key[][] {newKeys}, 0, 1);
-    begin(query, newKeys, lookups, nowNanos, nowMillis);
-    putBack(lookups);
-    return query.future;
-  }
-
-  private Lookups prepare(Key[][] keys, int first, int end) {
+    if (operations.closed()) {
+      query.fail(Failure.CLOSED);
+      return query.future;
+    }
     boolean onLoop = loop.inLoop();
     Lookups lookups =
         onLoop && spareLookups != null ? spareLookups : new Lookups(copies, sharing, onLoop);
     if (onLoop) {
       spareLookups = null;
     }
-    lookups.prepare(keys, first, end, router.map());
-    return lookups;
-  }
-
-  private void putBack(Lookups lookups) {
-    if (lookups.onLoop()) {
+    lookups.prepare(newKeys, router.map());
+    query.tryLocally(newKeys, lookups, nowNanos, nowMillis);
+    if (onLoop) {
       spareLookups = lookups;
     }
-  }
-
-  /** Answers from leased copies if they are enough, and otherwise hands the query to the loop. */
-  private void begin(Query<?> query, Key[] keys, Lookups lookups, long nowNanos, long nowMillis) {
-    if (operations.closed()) {
-      query.fail(Failure.CLOSED);
-      return;
-    }
-    query.tryLocally(keys, lookups, nowNanos, nowMillis);
     if (!query.done()) {
       operations.submit(query);
     }
+    return query.future;
   }
 
   @Override

@@ -78,7 +78,7 @@ final class ClientRacesTest {
           () -> {
             long atLeast = committed.get();
             Lookups lookups = new Lookups(table, List.of(), false);
-            lookups.prepare(new Key[][] {{KEY}}, 0, 1, RangeMap.EMPTY);
+            lookups.prepare(new Key[] {KEY}, RangeMap.EMPTY);
             boolean found = lookups.find(0, KEY, 0, 0);
             require(!found || lookups.copy().version >= atLeast, "the hit is fresh");
           });

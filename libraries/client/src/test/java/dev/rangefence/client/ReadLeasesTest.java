@@ -60,7 +60,7 @@ class ReadLeasesTest {
     read(other);
     List<String> heard = new ArrayList<>();
     record Nesting(RangefenceClient client, List<Key> keys, List<String> heard)
-        implements InPlaceRead, ProvisionalReader {
+        implements ProvisionalReader {
       @Override
       public void found(int index, Version version, ByteBuffer value) {
         Versioned inner = client.getAsync(keys.get(1 - index)).getNow(Versioned.ABSENT);
@@ -76,17 +76,18 @@ class ReadLeasesTest {
       public void withdrawn(int index) {
         heard.add("withdrawn");
       }
-
-      @Override
-      public void ended(Throwable failure) {
-        heard.add("ended: " + failure);
-      }
     }
     Nesting nesting = new Nesting(client, List.of(KEY, other), heard);
-    cluster.app.loop().execute(() -> client.readEach(List.of(nesting)));
+    cluster
+        .app
+        .loop()
+        .execute(() ->
+            client
+                .readInPlace(nesting.keys(), nesting)
+                .thenAccept(found -> heard.add("found " + found)));
     world.runFor(ofMillis(10));
 
-    assertThat(heard).containsExactly("0 granted denied", "0 denied granted", "ended: null");
+    assertThat(heard).containsExactly("0 granted denied", "0 denied granted", "found 2");
   }
 
   @Test

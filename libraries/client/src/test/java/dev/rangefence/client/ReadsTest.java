@@ -217,55 +217,6 @@ class ReadsTest {
   }
 
   @Test
-  void eachOfManyReadsEndsOnceAndByItself() {
-    List<String> heard = new ArrayList<>();
-    record Read(String name, List<Key> keys, List<String> heard) implements InPlaceRead {
-      @Override
-      public void found(int index, Version version, ByteBuffer value) {
-        heard.add(name + index + "=" + UTF_8.decode(value));
-      }
-
-      @Override
-      public void missing(int index) {
-        throw new IllegalStateException("no value");
-      }
-
-      @Override
-      public void ended(Throwable failure) {
-        Object why = failure instanceof ReadException read ? read.reason() : failure;
-        heard.add(name + " ended: " + why);
-        if (name.equals("rude")) {
-          throw new IllegalStateException("this must harm no other read");
-        }
-      }
-    }
-    client.readEach(
-        List.of(
-            new Read("large", Collections.nCopies(1025, X), heard),
-            new Read("empty", List.of(), heard),
-            new Read("rude", List.of(X), heard),
-            new Read("broken", List.of(Key.of("none")), heard),
-            new Read("good", List.of(Y, X), heard)));
-    world.runFor(ofMillis(100));
-    client.close();
-    client.readEach(List.of(new Read("late", List.of(X), heard)));
-    world.runFor(ofMillis(100));
-
-    assertThat(heard)
-        .containsExactlyInAnyOrder(
-            "large ended: TOO_LARGE",
-            "empty ended: null",
-            "rude0=ex",
-            "rude ended: null",
-            "broken ended: java.lang.IllegalStateException: no value",
-            "good0=why",
-            "good1=ex",
-            "good ended: null",
-            "late ended: CLOSED");
-    assertThat(cluster.heard(Request.Read.class)).hasSize(1);
-  }
-
-  @Test
   void queriesOfOneTurnShareARequestAndOtherServersAreLeftAlone() {
     CompletableFuture<?> first = client.getAllAsync(List.of(X, Y));
     world.await(CompletableFuture.allOf(first, client.getAsync(Key.of("z"))));

@@ -6,8 +6,8 @@ import dev.rangefence.protocol.map.RangeMap;
 import java.util.List;
 
 /**
- * Finds the leased copies of the keys of some queries, for one thread at a time. It can be used
- * again, and then allocates nothing.
+ * Finds the leased copies of a query's keys, for one thread at a time. It can be used again, and
+ * then allocates nothing.
  *
  * <p>Nearly all of a lookup's time is spent waiting for memory, so it is staged: see {@link Touch}.
  * The processor waits side by side only for loads that are a few hundred instructions apart. That
@@ -35,8 +35,6 @@ public final class Lookups {
   /** The cache lines of those slots' cells. */
   private int[] lines = EMPTY;
 
-  private int next;
-
   /** Takes the tables whose leased copies may be used as well, which may include {@code table}. */
   public Lookups(CopyTable table, List<CopyTable> sharing, boolean onLoop) {
     this(table, sharing, onLoop, new Copy());
@@ -60,35 +58,22 @@ public final class Lookups {
   }
 
   /** Loads what these keys will need, whether they have copies or must be asked for. */
-  public void prepare(Key[][] queries, int first, int end, RangeMap map) {
-    int count = 0;
-    for (int query = first; query < end; query++) {
-      count += queries[query].length;
-    }
+  public void prepare(Key[] keys, RangeMap map) {
+    int count = keys.length;
     if (guesses.length < count) {
       guesses = new int[Math.max(count, guesses.length * 3 / 2)];
       hashes = new int[guesses.length];
       lines = new int[guesses.length * CopyCells.MAX_LINES];
     }
     long touched = 0;
-    count = 0;
-    for (int query = first; query < end; query++) {
-      for (Key key : queries[query]) {
-        hashes[count++] = key.hashCode();
-        touched += map.touch(key.position());
-      }
+    for (int i = 0; i < count; i++) {
+      hashes[i] = keys[i].hashCode();
+      touched += map.touch(keys[i].position());
     }
     Touch.keep(touched + table.guess(hashes, count, guesses, lines));
-    next = 0;
     for (Lookups other : others) {
-      other.prepare(queries, first, end, map);
+      other.prepare(keys, map);
     }
-  }
-
-  /** Moves on past the keys of a query, and returns the number of its first. */
-  public int take(Key[] query) {
-    next += query.length;
-    return next - query.length;
   }
 
   /** As {@link CopyTable#findLeased}, for the key of this number. A hit is in {@link #copy}. */

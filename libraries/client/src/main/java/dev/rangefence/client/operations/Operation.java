@@ -71,9 +71,7 @@ public abstract class Operation<T extends @Nullable Object> {
     OpenOperations open = owner;
     try {
       leave();
-      if (future.completeExceptionally(thrown)) {
-        onEnd(thrown);
-      }
+      future.completeExceptionally(thrown);
       mend();
     } finally {
       keepIfUntold(open);
@@ -84,9 +82,7 @@ public abstract class Operation<T extends @Nullable Object> {
     OpenOperations open = owner;
     try {
       leave();
-      if (future.complete(result)) {
-        onEnd(null);
-      }
+      future.complete(result);
       mend();
     } finally {
       keepIfUntold(open);
@@ -119,9 +115,6 @@ public abstract class Operation<T extends @Nullable Object> {
       open.takeBack(this);
     }
   }
-
-  /** Called once, unless the caller has cancelled it. */
-  public void onEnd(@Nullable Throwable failure) {}
 
   /** True too if the caller has cancelled it. */
   public final boolean done() {

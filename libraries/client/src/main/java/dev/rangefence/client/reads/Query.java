@@ -1,7 +1,6 @@
 package dev.rangefence.client.reads;
 
 import dev.rangefence.client.Delay;
-import dev.rangefence.client.InPlaceRead;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.Lookups;
@@ -46,9 +45,6 @@ public final class Query<T> extends AdmittedRead<T> {
   private int round = 1;
   private @Nullable PauseRequests pauses;
 
-  /** Hears of the end, for a caller that has no use for the future. */
-  private @Nullable InPlaceRead listener;
-
   /**
    * Set if the watchdog could end it beside a call of its reader. The loop holds the permit for
    * each such call, and the watchdog takes it for good.
@@ -87,11 +83,10 @@ public final class Query<T> extends AdmittedRead<T> {
    */
   public void tryLocally(Key[] newKeys, Lookups lookups, long nowNanos, long nowMillis) {
     startNanos = nowNanos;
-    int firstKey = lookups.take(newKeys);
     int first = set.size() - newKeys.length;
     try {
       for (int i = 0; i < newKeys.length; i++) {
-        if (lookups.find(firstKey + i, newKeys[i], nowNanos, nowMillis)) {
+        if (lookups.find(i, newKeys[i], nowNanos, nowMillis)) {
           set.record(first + i, lookups.copy(), nowNanos);
         } else {
           openCount++;
@@ -107,26 +102,14 @@ public final class Query<T> extends AdmittedRead<T> {
     }
   }
 
-  public void tell(InPlaceRead listener) {
-    this.listener = listener;
-  }
-
-  @Override
-  public void onEnd(@Nullable Throwable failure) {
-    if (listener != null) {
-      InPlaceReads.end(listener, failure);
-    }
-  }
-
   /** Its caller may use the reader's memory again once it has ended. Before it is handed in. */
   public void endOnlyBetweenCallsOfItsReader() {
     readerTurn = new Semaphore(1);
   }
 
-  /** A listener has no future to be late, and hears of the end on the loop. */
   @Override
   public void endFromOutside(Failure failure) {
-    if (listener == null && (readerTurn == null || readerTurn.tryAcquire())) {
+    if (readerTurn == null || readerTurn.tryAcquire()) {
       super.endFromOutside(failure);
     }
   }

@@ -297,11 +297,6 @@ public final class ReadSet {
     return Arrays.asList(all);
   }
 
-  /** How many keys have a value. */
-  public int found() {
-    return found;
-  }
-
   /** Shows each value that it holds where it lies, and returns how many keys have one. */
   public int lendTo(ValueReader reader) {
     for (int slot = 0; holdsValues() && slot < size; slot++) {
