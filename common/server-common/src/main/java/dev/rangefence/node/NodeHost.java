@@ -2,6 +2,7 @@ package dev.rangefence.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.NameQuery;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
@@ -100,6 +101,7 @@ public final class NodeHost implements Host, AutoCloseable {
               .getMaxFileDescriptorCount();
       server.limitConnectionsTo(files - files / 4); // The rest is for files, and for dialling.
       server.answer(About.PROTOCOL, loop(), (_, _) -> CompletableFuture.completedFuture(about()));
+      server.answer(NameQuery.PROTOCOL, loop(), new ServerNames(() -> cacheServers.get()));
     }
     return server;
   }

@@ -15,7 +15,9 @@ import io.netty.channel.ChannelException;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -25,15 +27,10 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Opens links over TCP, on loops that came from {@link Loops}. All are to one cluster. */
 public final class NettyNetwork implements Network {
-  /** Looking up a name blocks, so it is kept off the loops. */
-  private static final Executor LOOKUPS =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("rangefence-lookup", true));
-
   private final AtomicReference<Identity> identity;
   private final Affiliation affiliation = new Affiliation();
   private final Security security;
-  private final ConcurrentMap<Address, CompletableFuture<InetSocketAddress>> lookups =
-      new ConcurrentHashMap<>();
+  private final HostLookup hosts = new HostLookup();
 
   public NettyNetwork(Identity identity, Security security) {
     this.identity = new AtomicReference<>(identity);
@@ -54,7 +51,7 @@ public final class NettyNetwork implements Network {
       loop.execute(() -> receiver.onClosed(why));
       return new UnopenedLink<>(loop);
     }
-    return handshake.dial(resolve(address), receiver);
+    return handshake.dial(address, hosts, receiver);
   }
 
   @Override
@@ -62,15 +59,8 @@ public final class NettyNetwork implements Network {
     return affiliation;
   }
 
-  /** Runs at most one look-up per address at a time, so that a dead resolver costs few threads. */
-  private CompletableFuture<InetSocketAddress> resolve(Address address) {
-    if (NetUtil.isValidIpV4Address(address.host())) {
-      return CompletableFuture.completedFuture(HostLookup.of(address));
-    }
-    CompletableFuture<InetSocketAddress> lookup =
-        lookups.computeIfAbsent(
-            address,
-            unused -> CompletableFuture.supplyAsync(() -> HostLookup.of(address), LOOKUPS));
-    return lookup.whenComplete((found, failure) -> lookups.remove(address, lookup));
+  @Override
+  public void alsoLookUpWith(Function<Address, CompletableFuture<List<String>>> source) {
+    hosts.useSecondSource(source);
   }
 }

@@ -1,5 +1,6 @@
 package dev.rangefence.net.internal;
 
+import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DialedHandshake<M> extends Handshake {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
 
   private final Protocol<M> protocol;
   private final Security security;
@@ -49,12 +51,12 @@ public final class DialedHandshake<M> extends Handshake {
   }
 
   /** Inside the link's loop. */
-  public Link<M> dial(CompletableFuture<InetSocketAddress> target, Receiver<M> receiver) {
+  public Link<M> dial(Address address, HostLookup hosts, Receiver<M> receiver) {
     link.deliverTo(receiver);
     link.endUnlessOpenIn(HANDSHAKE_TIMEOUT);
     channel.pipeline().addLast(this);
     NettyLoop.unwrap(link.loop()).register(channel);
-    target.thenAcceptAsync(this::connect, link.loop());
+    hosts.targetFor(address).thenAcceptAsync(target -> connect(address, target, hosts), link.loop());
     return link;
   }
 
@@ -67,8 +69,9 @@ public final class DialedHandshake<M> extends Handshake {
     link.loop().run(() -> link.end(why));
   }
 
-  private void connect(InetSocketAddress target) {
+  private void connect(Address address, InetSocketAddress target, HostLookup hosts) {
     if (target.isUnresolved()) {
+      hosts.doubt(address);
       end(Closure.lost("unknown host"));
     } else if (!ending.ended()) {
       channel
@@ -77,10 +80,33 @@ public final class DialedHandshake<M> extends Handshake {
             if (connected.isSuccess()) {
               greet();
             } else {
+              hosts.doubt(address);
               end(Closure.lost(String.valueOf(connected.cause().getMessage())));
             }
           });
+      if (HostLookup.isName(address)) {
+        endIfMoved(address, target, hosts);
+      }
     }
+  }
+
+  /** A container's former address often drops packets, which would use up the whole timeout. */
+  private void endIfMoved(Address address, InetSocketAddress target, HostLookup hosts) {
+    link.loop().schedule(LOOK_AGAIN, () -> {
+      if (isConnecting()) {
+        hosts.doubt(address);
+        hosts.targetFor(address).thenAcceptAsync(now -> {
+          if (isConnecting() && !now.isUnresolved() && !now.equals(target)) {
+            end(Closure.lost("the host has another address now"));
+          }
+        }, link.loop());
+        endIfMoved(address, target, hosts);
+      }
+    });
+  }
+
+  private boolean isConnecting() {
+    return !ending.ended() && channel.isOpen() && !channel.isActive();
   }
 
   private void greet() {

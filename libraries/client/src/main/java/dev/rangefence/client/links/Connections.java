@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,15 @@ public final class Connections {
   public @Nullable Connection usable(CacheServer server) {
     Connection connection = to(server.address());
     return connection.problem() == null ? connection : null;
+  }
+
+  /** The address of the oldest link that works. It opens nothing. */
+  public Optional<Address> workingOtherThan(Address address) {
+    return slots.values().stream()
+        .map(slot -> slot.connection)
+        .filter(connection -> connection.works() && !connection.address().equals(address))
+        .map(Connection::address)
+        .findFirst();
   }
 
   private Connection open(Address address, @Nullable Failure lastProblem) {

@@ -41,6 +41,7 @@ public final class Router implements ConnectionListener {
   private final Runnable onOtherCluster;
   private final MapFollower maps;
   private final ClusterFollower cluster;
+  private final NameAsker names;
   private int ticks;
   private int opened;
 
@@ -67,6 +68,8 @@ public final class Router implements ConnectionListener {
     this.outages = new Outages(loop.clock());
     this.maps = new MapFollower(seeds, loop, connections, retries, outages);
     this.cluster = new ClusterFollower(network, loop, maps, this::onClusterChanged);
+    this.names = new NameAsker(network, loop, connections);
+    network.alsoLookUpWith(names::ask);
   }
 
   /** Starts at a seed of its own choice, so that many clients do not all follow one server. */
@@ -288,6 +291,7 @@ public final class Router implements ConnectionListener {
   public void close() {
     maps.close();
     cluster.close();
+    names.close();
     connections.closeAll(Closure.lost(Failure.CLOSED.detail()));
   }
 }

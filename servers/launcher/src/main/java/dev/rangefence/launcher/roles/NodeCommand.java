@@ -109,7 +109,7 @@ abstract class NodeCommand implements Callable<Integer>, LayeredSettings.Configu
         .ifPresent(folder ->
             System.getProperties().putIfAbsent("io.netty.native.workdir", folder.toString()));
     // A container comes back at a new address, and by default the JVM keeps the old one for 30 s.
-    java.security.Security.setProperty("networkaddress.cache.ttl", "2");
+    java.security.Security.setProperty("networkaddress.cache.ttl", "1");
     java.security.Security.setProperty("networkaddress.cache.negative.ttl", "1");
     TlsFolder certificates = tls == null ? null : new TlsFolder(tls);
     Security security = certificates == null ? Security.none() : certificates.forNode(role);
