@@ -17,6 +17,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.linked.Health;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.linked.Values;
 import dev.rangefence.net.Loops;
@@ -62,7 +63,7 @@ final class LinkedModeIT {
                 .withCount(Role.CACHE, 1)
                 .withCount(Role.GATEWAY, 0));
     cluster.admin().setSharder(false).join();
-    ports = PortClaim.any(15);
+    ports = PortClaim.any(16);
   }
 
   @AfterAll
@@ -130,6 +131,25 @@ final class LinkedModeIT {
       assertThat(cluster.admin().locate(mine.position()).join().owner())
           .as("closing hands over")
           .isEqualTo("cache-1");
+    }
+  }
+
+  @Test
+  void aDrainedProcessOwnsNothingAndStillReadsAndWrites() throws Exception {
+    Key key = Key.of("drained");
+    try (LinkedCache app =
+        LinkedCache.builder("leaving", "127.0.0.1:" + ports.port(15)).join(seed())) {
+      give(key, "leaving");
+      assertThat(Waiting.until(PATIENCE, () -> app.health().state() == Health.State.UP)).isTrue();
+
+      app.drain().join();
+
+      assertThat(app.health().state()).isEqualTo(Health.State.DRAINING);
+      assertThat(cluster.admin().ranges().join()).noneMatch(it -> "leaving".equals(it.owner()));
+      app.put(key, Bytes.utf8("afterwards"));
+      assertThat(app.get(key).value().toUtf8()).isEqualTo("afterwards");
+      app.stopServer();
+      assertThat(app.health().state()).isEqualTo(Health.State.STOPPED);
     }
   }
 

@@ -27,6 +27,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Waits;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.node.About;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.protocol.CacheStats;
 import java.lang.System.Logger;
@@ -72,6 +73,8 @@ public final class LinkedCache implements RangefenceClient {
   private final Runnable afterClose;
   private volatile LocalReads reads;
   private final AtomicBoolean serverStopped = new AtomicBoolean();
+  private final AtomicBoolean draining = new AtomicBoolean();
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final Object closing = new Object();
 
   LinkedCache(NodeHost host, CacheNode node, ClientBuilder client, Runnable afterClose) {
@@ -251,6 +254,36 @@ public final class LinkedCache implements RangefenceClient {
     return node.cache().stats();
   }
 
+  /** The state of the server in this process. It never waits. */
+  public Health health() {
+    if (serverStopped.get()) {
+      return new Health(
+          Health.State.STOPPED,
+          host.failure().isDone() ? List.of(host.failure().join().toString()) : List.of());
+    }
+    About.Answer about = host.about();
+    return new Health(Health.State.valueOf(about.state().name()), about.problems());
+  }
+
+  /**
+   * Hands this process's ranges and their entries to its peers, for good. Reads and writes go on,
+   * also afterwards. The future completes when that is done, or the server has stopped.
+   */
+  public CompletableFuture<Void> drain() {
+    if (!serverStopped.get() && draining.compareAndSet(false, true)) {
+      host.markDraining();
+      node.drain()
+          .whenComplete((_, failure) -> {
+            if (failure == null) {
+              drained.complete(null);
+            } else {
+              drained.completeExceptionally(failure);
+            }
+          });
+    }
+    return drained.copy();
+  }
+
   @Override
   public void requireMayBlock() {
     remote.requireMayBlock();
@@ -278,10 +311,7 @@ public final class LinkedCache implements RangefenceClient {
   }
 
   private void handOverAndStop() {
-    if (!serverStopped.get()) {
-      host.markDraining();
-      Waits.await(node.drain(), SECONDS.toNanos(DRAIN_SECONDS), clientLoop.clock());
-    }
+    Waits.await(drain(), SECONDS.toNanos(DRAIN_SECONDS), clientLoop.clock());
     Duration limit = Collections.max(List.of(readTimeout(), writeTimeout()));
     Waits.await(calls.ended(), NANOSECONDS.convert(limit), clientLoop.clock());
     remote.close();
@@ -314,6 +344,7 @@ public final class LinkedCache implements RangefenceClient {
       }
     } finally {
       host.close();
+      drained.complete(null);
     }
   }
 }
