@@ -38,13 +38,6 @@ public final class PostgresStorage implements ExternalStorage {
   /** What this process keeps for one cluster's tables, and forgets for another's. */
   private record Tie(ClusterId id, Lanes lanes) {}
 
-  /** What a start does about a database that is away, or has no tables. */
-  private enum Contact {
-    REQUIRE,
-    AWAIT,
-    CREATE
-  }
-
   final Inspector inspector;
   final Standbys standbys;
 
@@ -104,22 +97,34 @@ public final class PostgresStorage implements ExternalStorage {
    */
   @Override
   public void start(boolean tls) {
-    contact(tls, Contact.REQUIRE);
+    contact(tls, false).ifPresent(this::giveUp);
   }
 
   /** Like {@link #start}, but goes on if the database is away. The gate then says so. */
   public void startOrAwait(boolean tls) {
-    contact(tls, Contact.AWAIT);
+    contact(tls, false)
+        .ifPresent(why -> LOG.log(Level.WARNING, "waiting for the database: " + why));
+    pooled.stopLearning();
+  }
+
+  /** Like {@link #start}, but creates the schema if no named host has one. */
+  public void startOrCreate(boolean tls) {
+    tryStartOrCreate(tls).ifPresent(this::giveUp);
   }
 
   /**
-   * Like {@link #start}, but creates the schema if no named host has one. It is for controllers.
+   * Like {@link #startOrCreate}, but says why the database is away, and may then be called again.
    */
-  public void startOrCreate(boolean tls) {
-    contact(tls, Contact.CREATE);
+  public Optional<String> tryStartOrCreate(boolean tls) {
+    return contact(tls, true);
   }
 
-  private synchronized void contact(boolean tls, Contact how) {
+  private void giveUp(String why) {
+    close();
+    throw new UnfitDatabaseException(Schema.UNFIT + why);
+  }
+
+  private synchronized Optional<String> contact(boolean tls, boolean mayCreate) {
     if (tls) {
       Connections.verifyServerByDefault(pooled);
       Connections.verifyServerByDefault(inspected);
@@ -131,19 +136,18 @@ public final class PostgresStorage implements ExternalStorage {
       }
     }
     try {
-      prepare(how == Contact.CREATE);
+      prepare(mayCreate);
+      pooled.stopLearning();
+      return Optional.empty();
     } catch (SQLException e) {
-      if (how != Contact.AWAIT || Connections.mayBeTls(e) || !NotApplied.by(e).passesByItself()) {
-        close();
-        throw new UnfitDatabaseException(
-            Schema.UNFIT + e.getMessage() + (tls && Connections.mayBeTls(e) ? TLS_ADVICE : ""));
+      if (Connections.mayBeTls(e) || !NotApplied.by(e).passesByItself()) {
+        giveUp(e.getMessage() + (tls && Connections.mayBeTls(e) ? TLS_ADVICE : ""));
       }
-      LOG.log(Level.WARNING, "waiting for the database: " + NotApplied.describe(e));
+      return Optional.of(NotApplied.describe(e));
     } catch (UnfitDatabaseException e) {
       close();
       throw e;
     }
-    pooled.stopLearning();
   }
 
   private void prepare(boolean mayCreate) throws SQLException {
