@@ -26,7 +26,7 @@ Nodes that have lost their disks look like new ones, so [only an operator's word
 | Every node goes by its address | Controllers are listed by address, and a node with a disk that shows up at a new address must first show that it is no copy |
 | **Names for nodes with disks, addresses for cache servers** | Clients dial only cache servers, and learn their addresses from the map. Nodes look names up every 2 s |
 
-That avoids the client's DNS cache, and does not cure it: a deployment that advertises cache servers by name still meets it.
+That avoids the client's DNS cache, which [has its own cure](following-a-name.md).
 
 ## Zones
 

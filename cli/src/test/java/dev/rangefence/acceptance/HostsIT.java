@@ -2,10 +2,13 @@ package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
@@ -13,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -63,6 +67,44 @@ final class HostsIT {
       cluster.killAll();
       cluster.up();
       Cli.on(cluster).ok("put", "key", "value");
+    }
+  }
+
+  /** For the nodes, the name has moved to 127.0.0.7. For this JVM it never will. */
+  @Test
+  void aClientFindsAServerWhoseNameItResolvesWrongly() throws Exception {
+    Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.7 localhost\n");
+    ClusterSpec spec = ClusterSpec.defaults();
+    for (Role role : ClusterSpec.ROLES) {
+      spec = spec.withCount(role, 1).withJvmOptions(role, "-Djdk.net.hosts.file=" + hosts);
+    }
+    try (LocalCluster cluster =
+            LocalCluster.temporary(spec.withCount(Role.CACHE, 2).withCount(Role.GATEWAY, 0));
+        RangefenceClient client = cluster.newClient()) {
+      Key key = Key.of("key");
+      client.put(key, Bytes.utf8("value"));
+      cluster.admin().setSharder(false).join();
+      LocalNode moved = cluster.node("cache-2");
+      int port = moved.address().port();
+      moved.stop();
+      moved.startWith(Map.of("listen", "127.0.0.7:" + port, "advertise", "localhost:" + port));
+      Cli cli = Cli.on(cluster);
+      Duration patience = Duration.ofMinutes(1);
+      assertThat(
+              Waiting.until(patience, () -> cli.run("move", "key", "--to", "cache-2").exit() == 0))
+          .isTrue();
+
+      assertThat(
+              Waiting.until(
+                  patience,
+                  () -> {
+                    for (int read = 0; read < 100; read++) {
+                      client.get(key);
+                    }
+                    return client.stats().local() > 0;
+                  }))
+          .as("only the owner grants a lease")
+          .isTrue();
     }
   }
 

@@ -12,18 +12,11 @@ import dev.rangefence.net.internal.DialedHandshake;
 import dev.rangefence.net.internal.HostLookup;
 import dev.rangefence.net.internal.UnopenedLink;
 import io.netty.channel.ChannelException;
-import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /** Opens links over TCP, on loops that came from {@link Loops}. All are to one cluster. */
 public final class NettyNetwork implements Network {

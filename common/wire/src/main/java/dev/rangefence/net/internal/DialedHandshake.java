@@ -16,7 +16,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,9 @@ public final class DialedHandshake<M> extends Handshake {
     link.endUnlessOpenIn(HANDSHAKE_TIMEOUT);
     channel.pipeline().addLast(this);
     NettyLoop.unwrap(link.loop()).register(channel);
-    hosts.targetFor(address).thenAcceptAsync(target -> connect(address, target, hosts), link.loop());
+    hosts
+        .targetFor(address)
+        .thenAcceptAsync(target -> connect(address, target, hosts), link.loop());
     return link;
   }
 
@@ -92,17 +93,24 @@ public final class DialedHandshake<M> extends Handshake {
 
   /** A container's former address often drops packets, which would use up the whole timeout. */
   private void endIfMoved(Address address, InetSocketAddress target, HostLookup hosts) {
-    link.loop().schedule(LOOK_AGAIN, () -> {
-      if (isConnecting()) {
-        hosts.doubt(address);
-        hosts.targetFor(address).thenAcceptAsync(now -> {
-          if (isConnecting() && !now.isUnresolved() && !now.equals(target)) {
-            end(Closure.lost("the host has another address now"));
-          }
-        }, link.loop());
-        endIfMoved(address, target, hosts);
-      }
-    });
+    link.loop()
+        .schedule(
+            LOOK_AGAIN,
+            () -> {
+              if (isConnecting()) {
+                hosts.doubt(address);
+                hosts
+                    .targetFor(address)
+                    .thenAcceptAsync(
+                        now -> {
+                          if (isConnecting() && !now.isUnresolved() && !now.equals(target)) {
+                            end(Closure.lost("the host has another address now"));
+                          }
+                        },
+                        link.loop());
+                endIfMoved(address, target, hosts);
+              }
+            });
   }
 
   private boolean isConnecting() {

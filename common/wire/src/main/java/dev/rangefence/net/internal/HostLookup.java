@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,8 +26,7 @@ public final class HostLookup {
 
   /** Looking up a name blocks, so it is kept off the loops. */
   private static final Executor THREADS =
-      Executors.newCachedThreadPool(
-          new DefaultThreadFactory("rangefence-lookup", true));
+      Executors.newCachedThreadPool(new DefaultThreadFactory("rangefence-lookup", true));
 
   private final Map<Address, CompletableFuture<InetSocketAddress>> choices =
       new ConcurrentHashMap<>();
