@@ -22,6 +22,7 @@ import dev.rangefence.cli.data.DeleteCommand;
 import dev.rangefence.cli.data.ExportCommand;
 import dev.rangefence.cli.data.GetAllCommand;
 import dev.rangefence.cli.data.GetCommand;
+import dev.rangefence.cli.data.HotCommand;
 import dev.rangefence.cli.data.ImportCommand;
 import dev.rangefence.cli.data.ListCommand;
 import dev.rangefence.cli.data.PutCommand;
@@ -59,6 +60,7 @@ public final class Main {
           BackupCommand.class,
           RestoreCommand.class,
           LocateCommand.class,
+          HotCommand.class,
           MoveCommand.class,
           DrainCommand.class,
           AcceptLossCommand.class,

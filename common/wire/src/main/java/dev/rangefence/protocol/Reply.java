@@ -32,6 +32,7 @@ public sealed interface Reply extends CacheMessage
         Reply.Refused,
         Reply.Unknown,
         Reply.Pong,
+        Reply.HotKeys,
         Reply.Recall,
         Reply.Page,
         Reply.Listed,
@@ -256,4 +257,11 @@ public sealed interface Reply extends CacheMessage
 
   @Tag(74)
   record NewMap(MapUpdate update) implements Reply {}
+
+  /** The keys that were read or written most in the last few seconds. */
+  @Tag(110)
+  record HotKeys(List<KeyRates> keys) implements Reply {}
+
+  /** Estimates for one second. {@code reads} include those {@code fromCopies} in clients. */
+  record KeyRates(Key key, long reads, long fromCopies, long writes) {}
 }

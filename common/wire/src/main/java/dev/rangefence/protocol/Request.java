@@ -197,6 +197,16 @@ public sealed interface Request extends CacheMessage {
   @Tag(6)
   record Stats() implements Request {}
 
+  /** Gets {@link Reply.HotKeys}. */
+  @Tag(60)
+  record Hot() implements Request {}
+
+  /**
+   * A read that a leased copy answered, picked with a chance of one in {@code weight}. No reply.
+   */
+  @Tag(61)
+  record CopyRead(Key key, int weight) implements Request {}
+
   /**
    * Gets {@link Reply.NewMap} as soon as the server's map is newer than {@code epoch}, however long
    * that takes. A link has one of these open at most: another replaces it, unanswered.

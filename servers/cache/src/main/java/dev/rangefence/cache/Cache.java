@@ -18,8 +18,8 @@ import dev.rangefence.cache.session.ClientSession;
 import dev.rangefence.cache.session.MapWatchers;
 import dev.rangefence.cache.session.StandIn;
 import dev.rangefence.cache.stats.Counters;
+import dev.rangefence.cache.stats.KeySamples;
 import dev.rangefence.cache.stats.Latencies;
-import dev.rangefence.cache.stats.ReadSamples;
 import dev.rangefence.cache.stats.StatsGatherer;
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Interval;
@@ -74,7 +74,7 @@ public final class Cache {
             new WritePauses(),
             firstLoop.clock(),
             new Counters(),
-            new ReadSamples(ownership, firstLoop.clock()),
+            new KeySamples(ownership, firstLoop.clock()),
             new Latencies("rangefence.cache.read.latency", meters, firstLoop.clock()),
             new Latencies("rangefence.cache.write.latency", meters, firstLoop.clock()));
     this.shards =
@@ -145,7 +145,7 @@ public final class Cache {
         shared.entries().bytes(),
         settings.memoryBytes(),
         shared.leases().count(),
-        shared.samples().hottest(),
+        shared.samples().mostRead(),
         shared.readLatencies().recent(),
         shared.writeLatencies().recent());
   }

@@ -504,6 +504,8 @@ final class ReadsTest extends Story {
     CacheStats forOperator = (CacheStats) await(client.call(new Request.Stats()));
     assertThat(forOperator.hotKeys()).isEmpty();
     assertThat(forOperator.count(Count.READS)).isEqualTo(4000);
+    assertThat(await(client.call(new Request.Hot())))
+        .isEqualTo(new Reply.Refused(Refusal.FORBIDDEN, epoch()));
   }
 
   @Test

@@ -97,7 +97,7 @@ public class SharedCopiesTest {
     return !world.await(late).value().toUtf8().equals("revoked");
   }
 
-  private static ClientBuilder builderFor(SimProcess process) {
+  static ClientBuilder builderFor(SimProcess process) {
     return RangefenceClient.builder(List.of(SimWorld.addressOf("cache-1"))).network(process);
   }
 }

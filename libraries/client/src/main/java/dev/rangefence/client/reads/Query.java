@@ -92,6 +92,7 @@ public final class Query<T> extends AdmittedRead<T> {
           openCount++;
         }
       }
+      reads.copySamples().offer(newKeys, set, nowNanos);
     } catch (Throwable thrown) {
       failBy(thrown);
     }

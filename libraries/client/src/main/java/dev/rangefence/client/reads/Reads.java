@@ -77,6 +77,7 @@ public final class Reads {
   private final Counters counters;
   private final PageAsks pageAsks;
   private final SecondReads secondReads;
+  private final CopySamples copySamples;
   private final Map<Connection, KeysCall> toHelpers = new HashMap<>();
   private final LargeValues<Connection, Want> largeValues = new LargeValues<>();
   private final Runnable flush = this::flush;
@@ -106,6 +107,11 @@ public final class Reads {
     this.counters = counters;
     this.pageAsks = pageAsks;
     this.secondReads = new SecondReads(router);
+    this.copySamples = new CopySamples(loop, router);
+  }
+
+  CopySamples copySamples() {
+    return copySamples;
   }
 
   public Loop loop() {

@@ -160,6 +160,7 @@ public final class Shards {
       return;
     }
     shared.ownership().recordLoad(position, loadOf(transaction));
+    transaction.changes().forEach(change -> shared.samples().recordWrite(change.key()));
     long startNanos = shared.writeLatencies().start();
     Consumer<Reply> counted =
         reply -> {

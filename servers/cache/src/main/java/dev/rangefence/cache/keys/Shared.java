@@ -6,8 +6,8 @@ import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cache.stats.Counters;
+import dev.rangefence.cache.stats.KeySamples;
 import dev.rangefence.cache.stats.Latencies;
-import dev.rangefence.cache.stats.ReadSamples;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.map.CacheServer;
@@ -24,7 +24,7 @@ public record Shared(
     WritePauses pauses,
     Clock clock,
     Counters counters,
-    ReadSamples samples,
+    KeySamples samples,
     Latencies readLatencies,
     Latencies writeLatencies) {
 

@@ -30,6 +30,7 @@ import dev.rangefence.store.Page;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client's link, on that link's loop. */
@@ -157,6 +158,8 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       }
       case Request.AwaitMap await -> awaitMap(call, await);
       case Request.Scan scan -> scan(call, scan);
+      case Request.CopyRead(Key key, int weight) -> shared.samples().recordCopyRead(key, weight);
+      case Request.Hot hot -> sendHotKeys(call, hot);
       case Request.Stats _ ->
           stats.gather().thenAcceptAsync(all -> sendStats(call, all), link.loop());
     }
@@ -204,6 +207,17 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   private void sendStats(long call, CacheStats all) {
     link.send(call, permission.mayReadEveryKey() ? all : all.withoutKeys());
+  }
+
+  private void sendHotKeys(long call, Request.Hot request) {
+    CompletableFuture.supplyAsync(shared.samples()::hotKeys, shared.ownership()::runAside)
+        .thenAcceptAsync(
+            keys -> {
+              if (mayAnswer(call, request)) {
+                link.send(call, keys);
+              }
+            },
+            link.loop());
   }
 
   private void awaitMap(long call, Request.AwaitMap await) {

@@ -176,6 +176,8 @@ final class Permission {
       case Request.Scan _, Request.PauseWithin _ -> mayReadEveryKey();
       case Request.Write write -> link.peer().may(Right.WRITE) && covers(write.transaction());
       case Request.Reserve _, Request.Relay _ -> link.peer().may(Right.WRITE);
+      case Request.CopyRead sample -> mayRead(sample.key());
+      case Request.Hot _ -> mayReadEveryKey();
       case Request.Stats _ -> link.peer().mayLook();
       case Request.Ping _,
           Request.Recalled _,

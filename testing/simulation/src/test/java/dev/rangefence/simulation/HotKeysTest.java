@@ -1,0 +1,74 @@
+package dev.rangefence.simulation;
+
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Reply.KeyRates;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HotKeysTest {
+  private static final Key LEASED = Key.of("{hot}:leased");
+  private static final Key WRITTEN = Key.of("{hot}:written");
+
+  @Test
+  void anOwnerKnowsTheRatesOfWritesAndOfReadsThatCopiesAnswer() throws IOException {
+    Simulate.silenceLogs();
+    try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
+      SimCluster cluster = new SimCluster(new SimWorld(1), disk.getPath("/raft"), new Tally());
+      try {
+        assertThat(ratesAfterALoad(cluster))
+            .satisfiesExactlyInAnyOrder(
+                leased -> {
+                  assertThat(leased.key()).isEqualTo(LEASED);
+                  assertThat(leased.fromCopies()).isCloseTo(50_000, withinPercentage(35));
+                  assertThat(leased.reads()).isCloseTo(leased.fromCopies(), withinPercentage(1));
+                  assertThat(leased.writes()).isZero();
+                },
+                written -> {
+                  assertThat(written.key()).isEqualTo(WRITTEN);
+                  assertThat(written.writes()).isCloseTo(20, withinPercentage(10));
+                  assertThat(written.reads()).isZero();
+                });
+      } finally {
+        cluster.close();
+      }
+    }
+  }
+
+  private static List<KeyRates> ratesAfterALoad(SimCluster cluster) {
+    SimWorld world = cluster.world;
+    world.runFor(ofSeconds(15));
+    SimProcess app = cluster.newProcess("app", Role.CLIENT);
+    RangefenceClient client = SharedCopiesTest.builderFor(app).loop(app.loop()).build();
+    world.await(client.putAsync(LEASED, Bytes.utf8("granted")));
+    for (int read = 0; read < 400_000; read++) {
+      client.getAsync(LEASED);
+      if (read % 2_500 == 0) {
+        client.putAsync(WRITTEN, Bytes.utf8("again"));
+      }
+      world.runFor(ofNanos(20_000));
+    }
+    Address owner = client.locate(LEASED).orElseThrow().address();
+    Caller<CacheMessage> caller = new Caller<>(app, CacheMessage.PROTOCOL, app.loop());
+    return ((Reply.HotKeys) world.await(caller.call(owner, new Request.Hot(), ofSeconds(1))))
+        .keys();
+  }
+}
