@@ -1,6 +1,6 @@
 # A backup that hides another
 
-Written for the tree of 03daedd8. What ships is in [bug-a-restore-that-lacks-keys](bug-a-restore-that-lacks-keys.md).
+Written for the tree of 03daedd8. What ships is in [bug-a-restore-that-lacks-keys](bugs/a-restore-that-lacks-keys.md).
 
 Evidence: `RestoreIT` and `LineReaderTest`.
 

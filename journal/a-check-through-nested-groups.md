@@ -43,7 +43,7 @@ We did not trace the first hot run. The table of copies was full by then, so the
 ## Wrong guesses
 
 The whole population first lost to SQL, at 2,500 to 2,900 against 6,400 to 7,900. We suspected a short warm-up, and leases that lapse between runs.
-It was [the sharder](bug-the-sharder-chases-its-own-moves.md), in two ways. With the first mended, six runs gave 1,500 to 21,400.
+It was [the sharder](bugs/the-sharder-chases-its-own-moves.md), in two ways. With the first mended, six runs gave 1,500 to 21,400.
 
 Commit 03daedd8 had a benchmark of one user, whose figures were near these. It could not have shown that.
 

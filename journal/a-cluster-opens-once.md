@@ -11,7 +11,7 @@
 | Two restores start together | In 1 try of 10, 26 reads saw up to 197 of 200 keys absent |
 | A new cluster waits for its restore | A running gateway followed it in 6 s, and read a denial as absent |
 
-[Three](bug-a-half-restored-cluster-answers.md) [rounds](bug-an-import-that-is-run-again.md) of [fixes](bug-a-restore-outlives-an-accepted-loss.md) had each added a rule.
+[Three](bugs/a-half-restored-cluster-answers.md) [rounds](bugs/an-import-that-is-run-again.md) of [fixes](bugs/a-restore-outlives-an-accepted-loss.md) had each added a rule.
 They could not succeed. Once storage has dropped a tombstone, a deleted key equals one that never was, so no condition on a loader's write can protect a delete.
 And closing needs every server, lease and copy to hear of it, including those that cannot be reached.
 

@@ -5,7 +5,7 @@
 ## The problem
 
 Step 3 of "Lost disks" makes the cluster forget how far its groups had come. If the lost disks turn up later, their terms may be above the new history's, and two of them undo every write since.
-Release 0.3.2 [took terms from the wall clock](bug-a-history-that-was-given-up-outvotes-its-successor.md). That fails if the clock is behind, and a test showed it. Nothing that is left knows the lost terms, so no choice of a term can be exact.
+Release 0.3.2 [took terms from the wall clock](bugs/a-history-that-was-given-up-outvotes-its-successor.md). That fails if the clock is behind, and a test showed it. Nothing that is left knows the lost terms, so no choice of a term can be exact.
 
 ## Options
 
@@ -41,5 +41,5 @@ Step 3 has one more command for each machine. Backups need a new folder. An earl
 
 A cluster that goes back as a whole and is not relabelled still depends on the clock if its abandoned disks return. It cannot notice the rollback, so the manual sends that case to step 3.
 
-We looked at whether this also lets clients follow [a new cluster whose clocks are behind](bug-a-successor-with-slow-clocks-is-not-followed.md). It does not. There the ids differ already, and the question is whether the other cluster is a successor or a stranger.
+We looked at whether this also lets clients follow [a new cluster whose clocks are behind](bugs/a-successor-with-slow-clocks-is-not-followed.md). It does not. There the ids differ already, and the question is whether the other cluster is a successor or a stranger.
 Empty nodes do not know whom they replace. That stays an outage which a restart ends.

@@ -91,7 +91,7 @@ At c70fff4c, `owner-crash` failed beside `churn`, `guard-loss` and a starting `c
 The cause may be the neighbours, or the takeover's own [compiling and backup reads](when-a-server-dies.md). We measured neither in that run.
 
 We then held each scenario to eight cores of its own, with `taskset`. That alters a fault test's conditions after a failure, and is not plainly as strict (a model-labelled judgement), so it was not kept.
-Its one run had `owner-crash` at 117 ms, but `rolling-restart` lost 3,478 keys to overload and timeouts, from 5.5 s into its load. (`owner-crash` alone was [confined later](bug-owner-crash-misses-its-limit.md), with tighter limits.) So eight cores are not always enough for a cold cluster, and that scenario is the next to profile.
+Its one run had `owner-crash` at 117 ms, but `rolling-restart` lost 3,478 keys to overload and timeouts, from 5.5 s into its load. (`owner-crash` alone was [confined later](bugs/owner-crash-misses-its-limit.md), with tighter limits.) So eight cores are not always enough for a cold cluster, and that scenario is the next to profile.
 
 ## `owner-crash` in 0.3.0
 

@@ -5,7 +5,7 @@ Evidence: see each table. Figures marked *busy* are from a machine of 32 cores w
 ## The problem
 
 The whole run took 35 minutes on 32 cores, and stopped at the first module that failed. Tests with real timeouts failed now and then, by what happened to run beside them:
-Spin took every core beside the acceptance tests, and a scenario's result depended on which phases of its three neighbours it met ([one case](bug-a-flood-starves-its-neighbours.md)).
+Spin took every core beside the acceptance tests, and a scenario's result depended on which phases of its three neighbours it met ([one case](bugs/a-flood-starves-its-neighbours.md)).
 [An earlier attempt](a-shorter-build.md) stayed inside Maven, and reached 25 minutes.
 
 ## The design

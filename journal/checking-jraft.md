@@ -48,7 +48,7 @@ otherwise. The last column is where our code deals with it.
 
 ## The leader's lease and the gate on acknowledgements
 
-These came later, and were read against the same release by someone who had not written them.
+These came later, and were read against the same release by a model that had not written them.
 
 | Assumption | Where we looked | Result |
 |---|---|---|

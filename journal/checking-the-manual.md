@@ -10,9 +10,9 @@ We read today's pages against each. The verdicts are model-labelled, and come fr
 | | Claim | Verdict |
 |---|---|---|
 | 1 | The 30 s have conditions that the README lacked | Gone: it names them. No takeover can do without a majority. For spare CPU see 2 |
-| 2 | `chaos` misses the 30 s on three cores | Open: [a starved cluster](bug-a-starved-cluster-stays-out.md) |
+| 2 | `chaos` misses the 30 s on three cores | Open: [a starved cluster](bugs/a-starved-cluster-stays-out.md) |
 | 3 | An owner that dies while all controllers are down has no bound | Stands. That is two faults, and only the controllers can give its ranges away. Reads go on |
-| 4 | "No write is applied twice", but Redis clients resend | Mended, and partly fixed. [No server can be right in every case](bug-redis-client-resends-a-write.md) |
+| 4 | "No write is applied twice", but Redis clients resend | Mended, and partly fixed. [No server can be right in every case](bugs/redis-client-resends-a-write.md) |
 | 5 | A former owner's write can land until there is a new owner | Stands. Storage decides who owns, and until the next guard that is still the sender. It never lands on a later write |
 | 6 | "Survives any crash" had three exceptions | Gone for silent controllers and a dead cache server. Stands where every witness is rolled back or dead too, which the README names |
 | 7 | The README named one assumption of six | Gone |
@@ -59,7 +59,7 @@ We read today's pages against each. The verdicts are model-labelled, and come fr
 | 18 | `ofDistinctKeys` repeats unknown writes | Stands. It is chosen by name, and the default stops |
 | 19 | PostgreSQL's last 0.3 s can go unnoticed | Gone while the controllers answer: writes wait for them. A fail-over that may lack commits is refused |
 | 20 | Stop what you replace | Gone for a primary that streamed. It stands where the successor has no record of it |
-| 21 | Two rolled-back disks, or a twin | Stands as an assumption: [a twin and a rolled-back disk](bug-a-twin-and-a-rolled-back-disk.md) |
+| 21 | Two rolled-back disks, or a twin | Stands as an assumption: [a twin and a rolled-back disk](bugs/a-twin-and-a-rolled-back-disk.md) |
 | 22 | Take one node at a time; fewer copies; no zones | Stands. A second stop costs time and no data, `drain` and `controllers remove` refuse it, and nobody can guess zones |
 | 23 | Recoveries give up writes and drains | Gone: they say what, and ask. A forgotten drain loses no data |
 | 24 | Backups build on each other | Gone: each checks what it builds on, and a restore checks every file |

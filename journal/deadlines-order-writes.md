@@ -1,6 +1,6 @@
 # Deadlines put writes in order
 
-**Shipped for writes,** in a smaller form: see [the bug](bug-a-late-write-undoes-a-later-one.md). The rest describes the tree of 03daedd8, which was never released.
+**Shipped for writes,** in a smaller form: see [the bug](bugs/a-late-write-undoes-a-later-one.md). The rest describes the tree of 03daedd8, which was never released.
 
 Evidence: `model/write-order.pml` and its six planted bugs, `WriteStoriesTest`, the `Overtaken` check of every history, and a planted bug in the simulation.
 

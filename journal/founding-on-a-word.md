@@ -3,7 +3,7 @@
 ## The problem
 
 Nodes that have lost their disks, or started before the disks were mounted, are in every way like nodes at their first start. They founded a cluster, and said that every key was absent.
-For a permission cache that is a wrong answer: a denial is gone. [An earlier entry](bug-empty-nodes-found-a-cluster-beside-the-data.md) proves that no rule inside the cluster can tell the two apart, built the cure, and left it out to spare start scripts.
+For a permission cache that is a wrong answer: a denial is gone. [An earlier entry](bugs/empty-nodes-found-a-cluster-beside-the-data.md) proves that no rule inside the cluster can tell the two apart, built the cure, and left it out to spare start scripts.
 A study of 0.3.2 found a second form on real processes: nodes that were started for a restore answered "absent" until the restore began, and a running gateway followed them after 6 s.
 
 ## What was built

@@ -59,7 +59,7 @@ The cure is probably a window that follows what has been committed lately, in pl
 
 ## What is weaker than before
 
-An independent review of the tests found one loss. Beside a flood of writes of 8 or 12 MiB, another link's largest write used to enter at once, through the spare place. It is now next in line, and can be refused after a second.
+Another model's review of the tests found one loss. Beside a flood of writes of 8 or 12 MiB, another link's largest write used to enter at once, through the spare place. It is now next in line, and can be refused after a second.
 
 ## Reads that no server had refused
 

@@ -4,7 +4,7 @@
 
 A disk that is rolled back looks like a restart. Only a second record tells them apart, and the controllers keep it (H8).
 But a server that had waited 500 ms for that record went on without it. If it then died and the disk went back, an acknowledged write was gone unnoticed.
-[The earlier entry](bug-write-lost-with-its-cache-server.md) proves that one of three must give: writes without controllers, a restart without an operator, or noticing. It gave up noticing, and a test was marked as expected to fail.
+[The earlier entry](bugs/write-lost-with-its-cache-server.md) proves that one of three must give: writes without controllers, a restart without an operator, or noticing. It gave up noticing, and a test was marked as expected to fail.
 
 ## What we chose
 

@@ -2,7 +2,7 @@
 
 **Partly outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](writes-carry-their-conditions.md).
 
-This entry describes the tree of 03daedd8, which was never released. All of it ships but the early `CROSSSLOT`. [Marks in the cluster](bug-restart-loses-a-watch.md#the-second-attempt-marks-in-the-cluster) have since covered the bold cells.
+This entry describes the tree of 03daedd8, which was never released. All of it ships but the early `CROSSSLOT`. [Marks in the cluster](bugs/restart-loses-a-watch.md#the-second-attempt-marks-in-the-cluster) have since covered the bold cells.
 
 Evidence: `RestartTest`, `RevocationTest`, and runs with Lettuce 7.9, Jedis 8.0, ioredis 6.2, node-redis 6.4 and Spring Data Redis 4.2.
 

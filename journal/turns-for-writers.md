@@ -9,7 +9,7 @@ Behind it were queues in the order of arrival, and a window for each loop. In th
 
 ## The design
 
-Each server has one `WriteWindow` for each storage group, on both stores. It replaces the gate's moving limit, and the store's second queue for [writes in a hurry](bug-overload-fails-more-than-the-surplus.md#writes-in-a-hurry).
+Each server has one `WriteWindow` for each storage group, on both stores. It replaces the gate's moving limit, and the store's second queue for [writes in a hurry](bugs/overload-fails-more-than-the-surplus.md#writes-in-a-hurry).
 In the same simulation no light write then failed, goodput was 102%, and no outcome was unknown.
 
 | Question | Options | Why |
