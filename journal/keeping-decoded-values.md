@@ -1,6 +1,6 @@
 # Keeping decoded values
 
-Evidence: unit tests, and one on a real cluster. The two timings below are a user's, not repeated.
+Evidence: unit tests, and one on a real cluster. The two timings below are from a model that tried the product, and were not repeated.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A comment in the list of users granted its words as prefixes
 
-Found by a user's report, and by a review of the release.
+Found by a model that tried the product as a user's report, and by a review of the release.
 
 `sales/ # no longer hr/` granted `hr/`, and of two lines for one name the last won in silence. [hand-written-security-files.md](../hand-written-security-files.md) has the strict reading that replaces this, and why a file with a mistake still withdraws what it withdraws.
 

@@ -1,6 +1,6 @@
 # `EXEC` ran commands whose rights had been withdrawn
 
-Found by a user's report, and shown on real processes by two models that tested the release.
+Found by a model that tried the product as a user's report, and shown on real processes by two models that tested the release.
 
 A user queued a write after `MULTI`, lost the right, and sent `EXEC` seconds later. The write was applied. Rights were checked only as commands were queued.
 

@@ -1,6 +1,6 @@
 # Leased copies outlived a withdrawn prefix
 
-Found by a user's report, and shown on real processes by two models that tested the release, with a linked server as the owner too.
+Found by a model that tried the product as a user's report, and shown on real processes by two models that tested the release, with a linked server as the owner too.
 
 A Java client still read a key 20 s after its user had lost the prefix, since each ping extended its leases. Pauses and complaints ignored prefixes altogether.
 The cause was that a link's prefixes were consulted only when a request arrived.

@@ -1,6 +1,6 @@
 # Keys as OpenSSL writes them were refused
 
-Found by a user's report.
+Found by a model that tried the product as a user's report.
 
 Nodes did not start on an EC or RSA key in OpenSSL's traditional forms, on an Ed25519 key, or on a `ca.pem` with spaces at its lines' ends. Netty reads only PKCS #8 unless it finds Bouncy Castle, which only the command line had.
 

@@ -2,7 +2,7 @@
 
 **Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
 
-Found by a user's report. Release 0.3.0 fixed it for a restart at the same address, and [a second attempt](#the-second-attempt-marks-in-the-cluster) for most other cases.
+Found by a model that tried the product as a user's report. Release 0.3.0 fixed it for a restart at the same address, and [a second attempt](#the-second-attempt-marks-in-the-cluster) for most other cases.
 
 SIGTERM closed each connection after its last reply. ioredis and Lettuce reconnected by themselves. A watched grant then undid a revocation, and half of a `MULTI` was applied as plain writes.
 
