@@ -6,6 +6,7 @@ import dev.rangefence.cli.admin.ChurnCommand;
 import dev.rangefence.cli.admin.ControllersCommand;
 import dev.rangefence.cli.admin.CreateCommand;
 import dev.rangefence.cli.admin.DrainCommand;
+import dev.rangefence.cli.admin.FinishUpgradeCommand;
 import dev.rangefence.cli.admin.LocateCommand;
 import dev.rangefence.cli.admin.MoveCommand;
 import dev.rangefence.cli.admin.RangeCommand;
@@ -67,6 +68,7 @@ public final class Main {
           UndrainCommand.class,
           RecoverCommand.class,
           RelabelCommand.class,
+          FinishUpgradeCommand.class,
           ChurnCommand.class,
           RangeCommand.class,
           SharderCommand.class,

@@ -11,6 +11,7 @@ import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.ExpiredServer;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -45,6 +47,7 @@ public final class StatusCommand extends TargetedCommand {
   private @Nullable StorageOverview storage;
   private List<ExpiredServer> expired = List.of();
   private boolean closed;
+  private @Nullable String clusterVersion;
   private final Map<String, List<String>> complaints = new ConcurrentSkipListMap<>();
   private String problem = "no controller is running";
 
@@ -67,6 +70,7 @@ public final class StatusCommand extends TargetedCommand {
       @Nullable Integer unsettled,
       @Nullable Boolean sharder,
       @Nullable String clusterId,
+      @Nullable String clusterVersion,
       @Nullable String lastBackup,
       List<String> problems) {}
 
@@ -89,7 +93,8 @@ public final class StatusCommand extends TargetedCommand {
         storage == null ? null : storage.lastBackup().map(Instant::toString).orElse(null);
     Report report =
         status == null
-            ? new Report(nodes, null, tablets, null, null, null, clusterId, lastBackup, problems)
+            ? new Report(
+                nodes, null, tablets, null, null, null, clusterId, null, lastBackup, problems)
             : new Report(
                 nodes,
                 status.ranges(),
@@ -98,6 +103,7 @@ public final class StatusCommand extends TargetedCommand {
                 status.unsettledRanges(),
                 status.sharderOn(),
                 clusterId,
+                clusterVersion,
                 lastBackup,
                 problems);
     if (json) {
@@ -158,6 +164,15 @@ public final class StatusCommand extends TargetedCommand {
               .isClosed()
               .exceptionally(_ -> false)
               .join();
+      clusterVersion =
+          target
+              .admin()
+              .withTimeout(Duration.ofSeconds(1))
+              .clusterVersion()
+              .handle((version, _) -> Optional.ofNullable(version))
+              .join()
+              .map(ClusterVersion::label)
+              .orElse(null);
       storage =
           target.storage().overview().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
     } catch (CompletionException e) {
@@ -295,6 +310,12 @@ public final class StatusCommand extends TargetedCommand {
     }
     if (report.clusterId() != null) {
       System.out.println("cluster id " + report.clusterId());
+    }
+    String version = report.clusterVersion();
+    if (version != null && !version.equals(ClusterVersion.CURRENT.label())) {
+      System.out.println(
+          "cluster version %s: run 'rangefence finish-upgrade' once every node is upgraded"
+              .formatted(version));
     }
   }
 }

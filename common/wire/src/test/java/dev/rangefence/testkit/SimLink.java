@@ -6,6 +6,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
@@ -123,6 +124,12 @@ final class SimLink<M> implements Link<M> {
   @Override
   public Peer peer() {
     return requireNonNull(remote, "the link is not open").process.identity().in(remoteCluster);
+  }
+
+  @Override
+  public ClusterVersion peerVersion() {
+    ClusterVersion theirs = open ? requireNonNull(remote).process.version() : ClusterVersion.V0_3;
+    return theirs.isAtLeast(process.version()) ? process.version() : theirs;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.rangefence.testkit;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Peer;
@@ -32,6 +33,7 @@ public final class SimProcess implements Network, Server {
   private final Map<String, Served<?>> served = new HashMap<>();
   private final Set<SimLink<?>> links = new LinkedHashSet<>();
   private final Affiliation affiliation = new Affiliation();
+  private ClusterVersion version = ClusterVersion.CURRENT;
   private Peer identity;
   private int accepted;
   private boolean crashed;
@@ -62,6 +64,16 @@ public final class SimProcess implements Network, Server {
   /** Changes what later links learn about this process, such as its cluster or its rights. */
   public void appearAs(Peer peer) {
     identity = peer;
+  }
+
+  /** Makes this process's links agree on nothing newer than {@code release}. */
+  public SimProcess runRelease(ClusterVersion release) {
+    version = release;
+    return this;
+  }
+
+  ClusterVersion version() {
+    return version;
   }
 
   public Address address() {

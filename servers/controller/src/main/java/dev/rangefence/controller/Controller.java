@@ -77,6 +77,8 @@ public final class Controller {
   private final IsolationWatch isolation = new IsolationWatch();
   private final Replica<Command, Long> replica;
   private final VoterChanges voterChanges;
+  private volatile Supplier<CompletableFuture<List<String>>> outdatedNodes =
+      () -> completedFuture(List.of());
   private @Nullable Leader leader;
   private volatile @Nullable StorageWitness witness;
 
@@ -118,7 +120,8 @@ public final class Controller {
     this.replica = consensus.open(GROUP, founders, machine, loop, witnesses);
     this.voterChanges = new VoterChanges(replica);
     server.serve(LeaseMessage.PROTOCOL, List.of(loop), this::acceptLease);
-    server.answer(AdminMessage.PROTOCOL, loop, new AdminAccess(loop, this::carryOut)::answer);
+    server.answer(
+        AdminMessage.PROTOCOL, loop, new AdminAccess(loop, this::checkAndCarryOut)::answer);
     loop.every(Duration.ofSeconds(1), this::onSecond);
     loop.every(WATCH_PAUSE, this::watchGroup);
   }
@@ -162,6 +165,11 @@ public final class Controller {
   /** Says where to see the members of placement's group, which follow the controllers'. */
   public void watchPlacement(Supplier<Membership> members) {
     voterChanges.watchPlacement(members);
+  }
+
+  /** Says how to find the controllers and storage nodes that keep an upgrade from ending. */
+  void checkReleasesWith(Supplier<CompletableFuture<List<String>>> outdated) {
+    outdatedNodes = outdated;
   }
 
   /** Hears what a storage node remembers, and says what it is to remember now. For any thread. */
@@ -301,6 +309,20 @@ public final class Controller {
         leading.databaseCheck().hear(report.mark());
       }
     };
+  }
+
+  private CompletableFuture<AdminMessage> checkAndCarryOut(AdminMessage request) {
+    if (!(request instanceof AdminMessage.FinishUpgrade) || leader == null) {
+      return carryOut(request);
+    }
+    return outdatedNodes
+        .get()
+        .thenComposeAsync(
+            found ->
+                found.isEmpty()
+                    ? carryOut(request)
+                    : completedFuture(new Refused(String.join("; ", found))),
+            loop);
   }
 
   private CompletableFuture<AdminMessage> carryOut(AdminMessage request) {

@@ -1,9 +1,12 @@
 package dev.rangefence.controller;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.rangefence.controller.witness.StorageNodeSurvey;
 import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.Host;
 import dev.rangefence.node.RunningNode;
@@ -17,6 +20,7 @@ import dev.rangefence.raft.jraft.JRaftConsensus;
 import dev.rangefence.raft.jraft.RaftSettings;
 import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
@@ -92,6 +96,18 @@ public final class ControllerNode implements RunningNode {
     if (placement != null) {
       controller.watchPlacement(placement::membership);
     }
+    controller.checkReleasesWith(() -> outdatedNodes(host.network()));
+  }
+
+  private CompletableFuture<List<String>> outdatedNodes(Network network) {
+    List<Address> voters = controller.voters().stream().map(Member::address).toList();
+    StorageAdmin admin = new StorageAdmin(network, loop, voters);
+    return (placement == null ? completedFuture(StorageOverview.EMPTY) : admin.overview())
+        .whenComplete((_, _) -> admin.close())
+        .thenComposeAsync(
+            storage -> ReleaseCheck.outdated(network, loop, ReleaseCheck.nodesOf(voters, storage)),
+            loop)
+        .exceptionally(_ -> List.of("the storage nodes cannot be listed just now"));
   }
 
   /**

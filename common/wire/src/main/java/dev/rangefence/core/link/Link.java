@@ -12,6 +12,11 @@ public interface Link<M> {
   /** Who is at the other end. Known from {@link Receiver#onOpen} on. */
   Peer peer();
 
+  /** The newest formats that the other end reads. Known from {@link Receiver#onOpen} on. */
+  default ClusterVersion peerVersion() {
+    return ClusterVersion.CURRENT;
+  }
+
   /**
    * Encodes {@code message} now, and sends it together with whatever else the loop's current work
    * produces. Before the link opens it is kept back, and after it closes it is dropped.

@@ -5,6 +5,7 @@ import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Login;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,21 @@ sealed interface Control {
   int MAX_FRAME_BYTES = 4 << 10;
 
   Codec<Control> CODEC = Codec.of(Control.class);
+
+  /**
+   * The call number of a hello that offers {@code version}, or of a welcome that agrees to it. A
+   * hello has no room for a field, but release 0.3 ignores this number.
+   */
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the form on the wire.
+  static long callFor(ClusterVersion version) {
+    return CALL + version.ordinal();
+  }
+
+  /** The newest version that both this process and the sender of {@code call} know. */
+  @SuppressWarnings("EnumOrdinal") // Likewise.
+  static ClusterVersion versionOf(long call) {
+    return ClusterVersion.values()[(int) (Math.min(call, callFor(ClusterVersion.CURRENT)) - CALL)];
+  }
 
   /**
    * The dialer's first frame. It sends no other until it is welcome.

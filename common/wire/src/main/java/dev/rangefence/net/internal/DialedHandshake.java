@@ -4,6 +4,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
@@ -153,6 +154,7 @@ public final class DialedHandshake<M> extends Handshake {
   private void sendHello() {
     claimed = affiliation.id();
     send(
+        Control.callFor(ClusterVersion.CURRENT),
         new Control.Hello(
             identity.get(),
             claimed,
@@ -197,7 +199,7 @@ public final class DialedHandshake<M> extends Handshake {
       return;
     }
     ClusterId cluster = affiliation.idOfLink(claimed, server);
-    handOver(link, () -> link.identify(server, cluster));
+    handOver(link, () -> link.identify(server, cluster, version()));
   }
 
   private Closure wrongRole(String found) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterVersion;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -29,9 +30,12 @@ abstract class Handshake extends ChannelInboundHandlerAdapter implements FrameRe
   /** What has arrived behind the control frame. Null until that frame has. */
   private @Nullable ByteBuf early;
 
+  /** Known once the peer's frame has arrived. */
+  private ClusterVersion version = ClusterVersion.V0_3;
+
   Handshake(Channel channel) {
     this.channel = channel;
-    this.ending = new Ending(channel, this::send, this::onEnd);
+    this.ending = new Ending(channel, goodbye -> send(Control.CALL, goodbye), this::onEnd);
     channel.config().setAllocator(PooledByteBufAllocator.DEFAULT); // The only one that links use.
   }
 
@@ -45,9 +49,13 @@ abstract class Handshake extends ChannelInboundHandlerAdapter implements FrameRe
     return new MalformedException("a handshake out of turn");
   }
 
-  final void send(Control message) {
+  final ClusterVersion version() {
+    return version;
+  }
+
+  final void send(long call, Control message) {
     ByteBuf frame = channel.alloc().directBuffer();
-    FrameWriter.append(frame, Control.CALL, Control.CODEC, message, Control.MAX_FRAME_BYTES);
+    FrameWriter.append(frame, call, Control.CODEC, message, Control.MAX_FRAME_BYTES);
     channel.writeAndFlush(frame, channel.voidPromise());
   }
 
@@ -59,6 +67,7 @@ abstract class Handshake extends ChannelInboundHandlerAdapter implements FrameRe
   @Override
   public final void onFrame(long call, ByteBuf body) {
     early = channel.alloc().directBuffer();
+    version = Control.versionOf(call);
     onControl(Control.CODEC.decode(body));
   }
 

@@ -50,8 +50,10 @@ final class Offer<M> {
         link,
         () -> {
           link.chargeTo(caller.budget());
-          link.identify(caller.peer(), caller.cluster());
-          link.sendControl(new Control.Welcome(access.node(), caller.cluster()));
+          link.identify(caller.peer(), caller.cluster(), done.version());
+          link.sendControl(
+              Control.callFor(done.version()),
+              new Control.Welcome(access.node(), caller.cluster()));
           link.deliverTo(accept.apply(link));
         });
   }

@@ -6,6 +6,7 @@ import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
@@ -42,6 +43,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
 
   private Receiver<M> receiver = (call, message) -> {};
   private @Nullable Peer peer;
+  private ClusterVersion peerVersion = ClusterVersion.V0_3;
   private @Nullable ClusterId cluster;
 
   /** The handshake's deadline, and then the watch on this process's cluster. */
@@ -66,7 +68,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
     this.affiliation = affiliation;
     this.backlog = backlog;
     this.wire = this.loop.newWire(this);
-    this.ending = new Ending(channel, this::sendControl, this::onEnd);
+    this.ending = new Ending(channel, goodbye -> sendControl(Control.CALL, goodbye), this::onEnd);
   }
 
   void deliverTo(Receiver<M> receiver) {
@@ -111,7 +113,8 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   /**
    * Marks the handshake as done, which lets messages out while this process is in {@code cluster}.
    */
-  void identify(Peer peer, @Nullable ClusterId cluster) {
+  void identify(Peer peer, @Nullable ClusterId cluster, ClusterVersion version) {
+    this.peerVersion = version;
     this.peer = peer;
     this.cluster = cluster;
     watch.cancel();
@@ -139,9 +142,9 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   }
 
   /** Sends one of the transport's own messages at once. */
-  void sendControl(Control message) {
+  void sendControl(long call, Control message) {
     if (peer != null) { // Or what was kept back would leave on a link that never opened.
-      wire.outbox().append(Control.CALL, Control.CODEC, message, Control.MAX_FRAME_BYTES);
+      wire.outbox().append(call, Control.CODEC, message, Control.MAX_FRAME_BYTES);
       wire.flush();
     }
   }
@@ -159,6 +162,11 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   @Override
   public Peer peer() {
     return requireNonNull(peer, "the link is not open");
+  }
+
+  @Override
+  public ClusterVersion peerVersion() {
+    return peerVersion;
   }
 
   @Override

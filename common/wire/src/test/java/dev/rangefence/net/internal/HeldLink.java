@@ -3,6 +3,7 @@ package dev.rangefence.net.internal;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
@@ -37,7 +38,8 @@ class HeldLink<M> implements Receiver<M> {
     link.deliverTo(this);
     link.attach(socket, cipher);
     link.begin(
-        () -> link.identify(Peer.trusted("", "peer", Role.CLIENT), null), Unpooled.EMPTY_BUFFER);
+        () -> link.identify(Peer.trusted("", "peer", Role.CLIENT), null, ClusterVersion.CURRENT),
+        Unpooled.EMPTY_BUFFER);
   }
 
   final void receive(ByteBuf bytes) {

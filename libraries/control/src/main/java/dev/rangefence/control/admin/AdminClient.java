@@ -24,6 +24,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.link.CallFailure;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
@@ -165,6 +166,20 @@ public final class AdminClient implements AutoCloseable {
   public CompletableFuture<Boolean> isClosed() {
     return ask(new AdminMessage.AskClosed(), AdminMessage.Closed.class)
         .thenApply(AdminMessage.Closed::on);
+  }
+
+  /** Which formats the cluster uses (I10). Controllers of release 0.3 do not answer this. */
+  public CompletableFuture<ClusterVersion> clusterVersion() {
+    return askForVersion(new AdminMessage.AskVersion());
+  }
+
+  /** Lets the cluster use this release's formats. It is refused while a node runs an older one. */
+  public CompletableFuture<ClusterVersion> finishUpgrade() {
+    return askForVersion(new AdminMessage.FinishUpgrade());
+  }
+
+  private CompletableFuture<ClusterVersion> askForVersion(AdminMessage request) {
+    return ask(request, AdminMessage.AtVersion.class).thenApply(AdminMessage.AtVersion::version);
   }
 
   /** Completes once the cache servers answer applications. A loader's mark must allow it. */

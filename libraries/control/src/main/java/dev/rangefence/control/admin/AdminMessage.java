@@ -4,6 +4,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import java.util.List;
@@ -27,6 +28,7 @@ public sealed interface AdminMessage {
         || this instanceof Locate
         || this instanceof ListRanges
         || this instanceof ListExpired
+        || this instanceof AskVersion
         || this instanceof AskClosed;
   }
 
@@ -79,6 +81,16 @@ public sealed interface AdminMessage {
 
   @Tag(48)
   record Closed(boolean on) implements AdminMessage {}
+
+  @Tag(14)
+  record AskVersion() implements AdminMessage {}
+
+  /** Raises the cluster's version to that of the leader's release, if every node has it (I10). */
+  @Tag(15)
+  record FinishUpgrade() implements AdminMessage {}
+
+  @Tag(49)
+  record AtVersion(ClusterVersion version) implements AdminMessage {}
 
   /** Gives up what this instance of the database lacks. For any other, it gets {@link Loss}. */
   @Tag(30)

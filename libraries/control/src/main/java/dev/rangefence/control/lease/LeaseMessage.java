@@ -5,6 +5,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.map.CacheServer;
@@ -131,6 +132,13 @@ public sealed interface LeaseMessage {
    */
   @Tag(23)
   record Closed(boolean on) implements LeaseMessage {}
+
+  /**
+   * The cluster's version (I10): just before the welcome if it is below the link's, and when it
+   * rises.
+   */
+  @Tag(24)
+  record AtVersion(ClusterVersion version) implements LeaseMessage {}
 
   /** Which instance of the database to use, if any. It follows the welcome, and each change. */
   @Tag(50)

@@ -3,6 +3,7 @@ package dev.rangefence.cache.owner;
 import dev.rangefence.cache.owner.HeldLease.Moment;
 import dev.rangefence.control.ControllerFinder;
 import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.control.lease.LeaseMessage.AtVersion;
 import dev.rangefence.control.lease.LeaseMessage.Hello;
 import dev.rangefence.control.lease.LeaseMessage.LeaseEnded;
 import dev.rangefence.control.lease.LeaseMessage.NameTaken;
@@ -306,6 +307,7 @@ final class LeaseKeeper {
     int ticks;
     boolean welcomed;
     boolean toldClosed;
+    @Nullable AtVersion toldVersion;
 
     Session(Address address) {
       this.address = address;
@@ -337,11 +339,13 @@ final class LeaseKeeper {
           welcomed = true;
           self = self.under(welcome.lease());
           listener.beforeWelcome(toldClosed);
+          listener.onMessage(toldVersion == null ? new AtVersion(link.peerVersion()) : toldVersion);
           listener.onMessage(welcome);
           extend(answered, welcome.term(), welcome.controllers(), welcome.vouched());
           renewNow();
         }
         case LeaseMessage.Closed(boolean on) when !welcomed -> toldClosed = on;
+        case AtVersion told when !welcomed -> toldVersion = told;
         case Renewed renewed -> {
           seen = renewed.applied();
           extend(answered, renewed.term(), renewed.controllers(), renewed.vouched());

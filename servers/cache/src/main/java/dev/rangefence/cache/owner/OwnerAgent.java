@@ -15,6 +15,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
@@ -61,6 +62,7 @@ public final class OwnerAgent implements Ownership {
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private volatile @Nullable DataPath dataPath;
   private volatile Openness openness = Openness.UNKNOWN;
+  private volatile ClusterVersion clusterVersion = ClusterVersion.V0_3;
   private Timer sweeper = Timer.NONE;
   private int nextSlice;
   private long lastChange;
@@ -253,6 +255,11 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public ClusterVersion clusterVersion() {
+    return clusterVersion;
+  }
+
+  @Override
   public Openness openness() {
     return openness;
   }
@@ -393,6 +400,7 @@ public final class OwnerAgent implements Ownership {
           openness = openness.afterHearing(closed);
           confirm(closed);
         }
+        case LeaseMessage.AtVersion news -> clusterVersion = clusterVersion.max(news.version());
         case Release release -> holdings.release(release.claim());
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());

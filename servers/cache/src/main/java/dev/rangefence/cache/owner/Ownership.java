@@ -3,6 +3,7 @@ package dev.rangefence.cache.owner;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
@@ -82,6 +83,11 @@ public interface Ownership extends AutoCloseable {
   /** Ask before looking a key up: what was found earlier may be from half a load. */
   default Openness openness() {
     return Openness.OPEN;
+  }
+
+  /** Which formats the cluster uses, as far as this server has heard. It never falls (I10). */
+  default ClusterVersion clusterVersion() {
+    return ClusterVersion.CURRENT;
   }
 
   /** A delete is being sent. Its tombstone goes only once the token has been replaced (G5). */

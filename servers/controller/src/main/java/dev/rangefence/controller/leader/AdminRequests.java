@@ -60,6 +60,8 @@ final class AdminRequests {
       case AdminMessage.SetSharder sharder ->
           leader.leaderTerm.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
       case AdminMessage.AskClosed _ -> reply(new AdminMessage.Closed(leader.state.closed()));
+      case AdminMessage.AskVersion _ -> reply(new AdminMessage.AtVersion(leader.state.version()));
+      case AdminMessage.FinishUpgrade _ -> leader.upgrades.finish();
       case AdminMessage.Open _ -> leader.opening.open();
       case AdminMessage.TakeFloor _ ->
           leader

@@ -45,6 +45,7 @@ public final class Leader {
   final MapFeed mapFeed;
   final StorageMarker marker;
   final Opening opening;
+  final Upgrades upgrades;
   final Fencer fencer;
   final Mover mover;
   final Fitness fitness;
@@ -100,6 +101,7 @@ public final class Leader {
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
     this.marker = new StorageMarker(leaderTerm, state, store);
     this.opening = new Opening(leaderTerm, state, leases, store);
+    this.upgrades = new Upgrades(leaderTerm, state, leases);
     this.mover = new Mover(leaderTerm, state, leases, marker);
     this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
     this.fitness = new Fitness(leaderTerm, state.ranges(), leases, store);

@@ -93,6 +93,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
   }
 
   private void onHello(long call, Hello hello) {
+    if (!leader.upgrades.admits(link)) {
+      return;
+    }
     CacheServer self = hello.self();
     if (self.id() != CacheServer.NOBODY) {
       resume(call, self.id(), hello.nonce());
@@ -133,7 +136,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
 
   private void welcome(long call, ServerRecord known, long nonce) {
     LeaseHolder holder = holder(known.id(), nonce);
-    if (closed || known.doomed || holder == null) {
+    if (closed || known.doomed || holder == null || !leader.upgrades.beforeWelcome(link)) {
       link.close();
       return;
     }

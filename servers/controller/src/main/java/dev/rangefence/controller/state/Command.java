@@ -6,6 +6,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
@@ -85,8 +86,16 @@ public sealed interface Command {
   record TakeFloor() implements Command {}
 
   /** Founds a cluster on empty storage, unless there is one. Only an operator asks for it (I8). */
+  @Tag(24)
+  record Create(ClusterId cluster, boolean closed, ClusterVersion version) implements Command {}
+
+  /** A {@link Create} from before clusters had versions. It is only read, from their logs. */
   @Tag(23)
-  record Create(ClusterId cluster, boolean closed) implements Command {}
+  record CreateUnversioned(ClusterId cluster, boolean closed) implements Command {}
+
+  /** Every node runs a release that knows {@code version} (I10). */
+  @Tag(25)
+  record RaiseVersion(ClusterVersion version) implements Command {}
 
   /**
    * Gives the controllers the id of storage that is in use, unless they have one (I1). Only logs

@@ -3,6 +3,7 @@ package dev.rangefence.controller.state;
 import dev.rangefence.controller.state.ControllerState.Image;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.store.history.Sighting.Instance;
@@ -33,6 +34,10 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   /** Written only while the cluster is closed, which is all that it adds. */
   @Tag(4)
   record Version4(Version3 rest) implements Stored {}
+
+  /** Written once the cluster's version is above 0.3. */
+  @Tag(5)
+  record Version5(Version3 rest, boolean closed, ClusterVersion version) implements Stored {}
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Command> COMMANDS = Codec.of(Command.class);
@@ -84,7 +89,11 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     Version2 rest = new Version2(state.image(), state.database(), state.witnessState());
     Version3 whole = new Version3(rest, state.doubts().image(), state.drainedProcesses());
     Stored plain = state.doubts().isEmpty() && state.drainedProcesses().isEmpty() ? rest : whole;
-    Stored stored = state.closed() ? new Version4(whole) : plain;
+    Stored old = state.closed() ? new Version4(whole) : plain;
+    Stored stored =
+        state.version() == ClusterVersion.V0_3
+            ? old
+            : new Version5(whole, state.closed(), state.version());
     return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
   }
 
@@ -97,12 +106,17 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
           case Version2 stored -> restored(stored, Doubts.Image.NONE, List.of());
           case Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained) ->
               restored(rest, doubts, drained);
-          case Version4(Version3 whole) -> {
-            ControllerState unfinished = restored(whole.rest(), whole.doubts(), whole.drained());
-            unfinished.apply(new Command.SetClosed(true));
-            yield unfinished;
-          }
+          case Version4(Version3 whole) -> restored(new Version5(whole, true, ClusterVersion.V0_3));
+          case Version5 stored -> restored(stored);
         };
+  }
+
+  private static ControllerState restored(Version5 stored) {
+    Version3 whole = stored.rest();
+    ControllerState restored = restored(whole.rest(), whole.doubts(), whole.drained());
+    restored.apply(new Command.SetClosed(stored.closed()));
+    restored.apply(new Command.RaiseVersion(stored.version()));
+    return restored;
   }
 
   private static ControllerState restored(

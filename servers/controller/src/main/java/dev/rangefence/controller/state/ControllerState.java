@@ -12,6 +12,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
@@ -75,6 +76,7 @@ public final class ControllerState {
   private int targetRanges;
   private boolean sharderOn;
   private boolean closed;
+  private ClusterVersion version = ClusterVersion.V0_3;
   private Instance database;
   private volatile WitnessState witnessState;
   private Effects effects = new Effects();
@@ -239,6 +241,11 @@ public final class ControllerState {
     return closed;
   }
 
+  /** Which formats the cluster uses (I10). */
+  public ClusterVersion version() {
+    return version;
+  }
+
   public boolean sharderOn() {
     return sharderOn;
   }
@@ -253,6 +260,9 @@ public final class ControllerState {
     switch (command) {
       case Command.Begin(int count, boolean sharder) -> begin(count, sharder);
       case Command.Create create -> create(create);
+      case Command.CreateUnversioned old ->
+          create(new Command.Create(old.cluster(), old.closed(), ClusterVersion.V0_3));
+      case Command.RaiseVersion raise -> version = version.max(raise.version());
       case Command.Identify identify -> identify(identify);
       case Command.Reset reset -> reset(reset);
       case Command.SetHalt(Halt halt) ->
@@ -310,6 +320,7 @@ public final class ControllerState {
     if (witnessState.cluster() == null) {
       identify(new Command.Identify(create.cluster(), true));
       closed = create.closed();
+      version = create.version();
     }
   }
 

@@ -16,6 +16,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
@@ -344,7 +345,7 @@ public final class StorageWitness {
     return commit(
         found.used()
             ? new Command.Identify(id, false)
-            : new Command.Create(id, given != null && given.closed()));
+            : new Command.Create(id, given != null && given.closed(), ClusterVersion.CURRENT));
   }
 
   private static boolean isWord(AdminMessage.@Nullable Create given) {

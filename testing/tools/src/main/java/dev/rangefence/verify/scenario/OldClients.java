@@ -1,5 +1,7 @@
 package dev.rangefence.verify.scenario;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.Release;
 import dev.rangefence.core.link.Role;
@@ -36,7 +38,10 @@ final class OldClients implements AutoCloseable {
             "verify",
             "record",
             file.toString(),
-            "--connect=" + run.cluster().addresses(Role.CONTROLLER).getFirst(),
+            "--connect="
+                + run.cluster().addresses(Role.CONTROLLER).stream()
+                    .map(String::valueOf)
+                    .collect(joining(",")),
             "--run=" + run.cluster().name(),
             "--for=" + duration.toSeconds() + "s");
     process =

@@ -68,9 +68,15 @@ final class Upgrade implements Scenario {
           run.step(
               "an application of this release links a server in", () -> LinkedServer.join(run));
         }
+        if (role == Role.GATEWAY) {
+          // Early, so that the old gateway and the old clients meet the new formats.
+          keepOldClients(run, old, duration, rest);
+          run.step("finish the upgrade", () -> run.admin().finishUpgrade().join());
+        }
         for (LocalNode node : nodes) {
           keepOldClients(run, old, duration, rest);
           Waiting.sleep(rest);
+          expectNoFinishBeforeTheLast(run, role, node, nodes);
           expectGatewayToServe(run, "before " + node);
           run.fault("stop " + node + ", of the old release", node::stop);
           node.upgrade();
@@ -89,6 +95,22 @@ final class Upgrade implements Scenario {
     run.expect("no lease runs out", expired == 0, expired + " expired");
     run.figure(
         "failed_writes", RecentOperations.since(run.recorder(), startNanos).writes().failures());
+  }
+
+  private static void expectNoFinishBeforeTheLast(
+      Run run, Role role, LocalNode old, List<LocalNode> all) {
+    if ((role != Role.STORAGE && role != Role.CACHE) || !old.equals(all.getLast())) {
+      return;
+    }
+    String answer =
+        run.admin()
+            .finishUpgrade()
+            .handle((_, failure) -> failure == null ? "it ended" : failure.toString())
+            .join();
+    run.expect(
+        "the upgrade cannot end before " + old,
+        answer.contains(old.name() + " runs an older release"),
+        answer);
   }
 
   /** They run for a fixed time, so on a slow machine others must follow them. */
