@@ -60,12 +60,12 @@ final class StorageLosses {
         throw new CommandFailure(
             Exit.REFUSED,
             String.join("; ", state.doubts())
-                + ". The recovery goes on once they are back. If their data is gone for good, run"
-                + " it again with --without-missing");
+                + ". The recovery goes on once they are back. If their data is gone for good, or"
+                + " there never was any, run it again with --without-missing");
       }
       state.doubts().stream().filter(printed::add).forEach(System.out::println);
       List<Interval> agreedBefore = agreed;
-      requireConsent(state.unowned());
+      requireConsent(state);
       // A group may have returned while a question was open, so only the next look counts.
       if (agreed.equals(agreedBefore)) {
         givenUp = agreed;
@@ -80,8 +80,9 @@ final class StorageLosses {
     return givenUp.isEmpty() ? "" : ", without " + Reconciliation.describe(givenUp);
   }
 
-  void requireConsent(List<Interval> unowned) {
-    if (unowned.contains(Interval.ALL)) {
+  void requireConsent(Reconciliation state) {
+    List<Interval> unowned = state.unowned();
+    if (unowned.contains(Interval.ALL) && !state.mayBeNew()) {
       throw new CommandFailure(
           Exit.REFUSED,
           "no storage group answers: start its nodes. If every disk is gone, create the cluster"

@@ -13,10 +13,23 @@ class StorageLossesTest {
   void notEvenAYesGivesUpEveryKey() {
     StorageLosses losses = new StorageLosses(null, true, () -> true);
 
-    assertThatThrownBy(() -> losses.requireConsent(List.of(Interval.ALL)))
+    assertThatThrownBy(() -> losses.requireConsent(withoutAnyGroup("nodes are down")))
         .hasMessageContaining("no storage group answers");
 
     assertThat(losses.hasAsked()).isFalse();
+  }
+
+  @Test
+  void unlessTheClusterMayNeverHaveHadAny() {
+    StorageLosses losses = new StorageLosses(null, true, () -> true);
+
+    losses.requireConsent(withoutAnyGroup(Reconciliation.MAY_BE_NEW));
+
+    assertThat(losses.hasAsked()).isTrue();
+  }
+
+  private static Reconciliation withoutAnyGroup(String doubt) {
+    return new Reconciliation(false, List.of(Interval.ALL), List.of(doubt), List.of());
   }
 
   /** With no storage to tell, any attempt to give keys up throws. */

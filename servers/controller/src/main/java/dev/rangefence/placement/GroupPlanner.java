@@ -85,6 +85,16 @@ final class GroupPlanner {
     return planner.steps;
   }
 
+  /** Makes one group without tablets, where there is none to take over unowned positions. */
+  static List<Step> stepsToAnHeir(NodeReports reports, int id) {
+    GroupPlanner planner = new GroupPlanner(reports, Set.of());
+    if (reports.plan.groups.isEmpty() && planner.allUp()) {
+      planner.create(id, List.of(List.of()));
+    }
+    reports.plan.groups.values().forEach(group -> planner.form(group, reports.lead(group)));
+    return planner.steps;
+  }
+
   /**
    * Makes a new cluster's groups, unless a node has data already. Then it is the controllers that
    * have lost theirs, and empty tablets would report every key absent.
@@ -96,6 +106,7 @@ final class GroupPlanner {
             .anyMatch(report -> !report.replicas().isEmpty());
     if (load.size() >= initialNodes && allUp() && !hasData) {
       create(
+          plan.nextGroup(),
           Interval.ALL.divide(load.size()).stream()
               .map(share -> share.divide(FIRST_TABLETS_PER_GROUP))
               .toList());
@@ -108,7 +119,7 @@ final class GroupPlanner {
         && allUp()
         && load.keySet().stream().allMatch(reports::isReachable)
         && knowsEveryGroup()) {
-      create(Collections.nCopies(load.size() - (int) groups, List.of()));
+      create(plan.nextGroup(), Collections.nCopies(load.size() - (int) groups, List.of()));
     } else if (groups > Math.max(load.size(), GroupPlan.COPIES)) {
       idleGroups().stream()
           .filter(group -> group.stage() == Stage.ACTIVE && reports.lead(group) != null)
@@ -127,7 +138,7 @@ final class GroupPlanner {
         && reports.isAtRest();
   }
 
-  private void create(List<List<Interval>> seeds) {
+  private void create(int firstId, List<List<Interval>> seeds) {
     List<GroupPlan> groups = new ArrayList<>();
     for (List<Interval> seed : seeds) {
       List<String> members = new ArrayList<>();
@@ -142,8 +153,7 @@ final class GroupPlanner {
       }
       // The first member tends to win the first election.
       Collections.rotate(members, -groups.size());
-      groups.add(
-          new GroupPlan(plan.nextGroup() + groups.size(), Stage.FORMING, members, null, seed));
+      groups.add(new GroupPlan(firstId + groups.size(), Stage.FORMING, members, null, seed));
     }
     steps.add(new Decide(new PutGroups(groups)));
   }

@@ -98,7 +98,7 @@ final class PlacementLeader {
                 over
                     ? completedFuture(false)
                     : replica.submit(decision).thenApply(Outcome.Applied.class::isInstance));
-    this.reconciler = new Reconciler(this, loop.clock());
+    this.reconciler = new Reconciler(this, loop.clock(), initialNodes);
     this.probes = new NodeProbes(network, loop, reports);
     this.brake = new TransferBrake(loop.clock());
     this.ticker = loop.every(TICK, this::tick);
@@ -329,7 +329,7 @@ final class PlacementLeader {
     }
   }
 
-  private void take(Step step) {
+  void take(Step step) {
     switch (step) {
       case Decide(Decision decision) -> decide(decision);
       case Send(int group, Order order, Decision then) -> {

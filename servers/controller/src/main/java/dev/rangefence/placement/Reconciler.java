@@ -48,6 +48,7 @@ final class Reconciler {
   private final Clock clock;
   private final NodeReports reports;
   private final Plan plan;
+  private final int initialNodes;
   private final List<String> changes = new ArrayList<>();
   private final Map<Integer, Set<String>> votersOfLeaderless = new TreeMap<>();
   private List<Interval> unowned = List.of();
@@ -58,7 +59,8 @@ final class Reconciler {
   private long allowedNanos;
   private boolean looking;
 
-  Reconciler(PlacementLeader leader, Clock clock) {
+  Reconciler(PlacementLeader leader, Clock clock, int initialNodes) {
+    this.initialNodes = initialNodes;
     this.clock = clock;
     this.leader = leader;
     this.reports = leader.reports;
@@ -174,12 +176,14 @@ final class Reconciler {
                 .formatted(group.getKey(), String.join(", ", withData)));
       }
     }
+    long reporting = plan.nodes.keySet().stream().filter(reports::isReporting).count();
+    if (found.isEmpty() && unowned.contains(Interval.ALL) && reporting >= initialNodes) {
+      found.add(Reconciliation.MAY_BE_NEW);
+    }
     if (!unowned.isEmpty()) {
       found.add(
           "the %d storage nodes that report lack %s, which may be on nodes that do not report: start them"
-              .formatted(
-                  plan.nodes.keySet().stream().filter(reports::isReporting).count(),
-                  Reconciliation.describe(unowned)));
+              .formatted(reporting, Reconciliation.describe(unowned)));
     }
     return found;
   }
@@ -192,7 +196,10 @@ final class Reconciler {
             .filter(group -> group.getValue().report().life() == GroupLife.ACTIVE)
             .min(Map.Entry.comparingByValue(Comparator.comparingLong(Lead::bytes)))
             .map(Map.Entry::getKey);
-    if (heir.isEmpty()) {
+    if (heir.isEmpty() && state().mayBeNew()) {
+      GroupPlanner.stepsToAnHeir(reports, nextGroup()).forEach(leader::take);
+      return completedFuture(null);
+    } else if (heir.isEmpty()) {
       doubts = List.of("no storage group is left: create the cluster anew, and restore a backup");
       return completedFuture(null);
     }
@@ -201,11 +208,14 @@ final class Reconciler {
 
   /** A group that had no say may return with later generations, and must not take anything back. */
   private CompletableFuture<Void> finish(List<TabletRoute> routes, Set<Integer> heard) {
-    int highest = reports.holders().keySet().stream().reduce(plan.nextGroup() - 1, Math::max);
-    int next = highest + 1 + SKIPPED_GROUP_IDS;
     return leader
-        .decide(new Decision.KeepOnly(List.copyOf(heard), next))
+        .decide(new Decision.KeepOnly(List.copyOf(heard), nextGroup()))
         .thenCompose(_ -> leader.decide(new Decision.Learn(routes)));
+  }
+
+  private int nextGroup() {
+    int highest = reports.holders().keySet().stream().reduce(plan.nextGroup() - 1, Math::max);
+    return highest + 1 + SKIPPED_GROUP_IDS;
   }
 
   private CompletableFuture<Void> send(List<Send> orders) {

@@ -18,6 +18,7 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.linked.SimLinked;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.Loader;
+import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
@@ -56,6 +57,7 @@ public final class Loads {
   private final List<List<Key>> sources = List.of(keys("a"), keys("b"));
   private final LoadWitness witness;
   private final AdminClient admin;
+  private final StorageAdmin storage;
   private final RangefenceClient loading;
   private final RangefenceClient app;
   private final Map<SimCache, SimLinked> linked = new HashMap<>();
@@ -63,7 +65,9 @@ public final class Loads {
   private final CompletableFuture<Void> alarm = new CompletableFuture<>();
   private CompletableFuture<?> call = completedFuture(null);
   private List<Long> closedCopy = LOST;
+  private CompletableFuture<?> reconciling = completedFuture(null);
   private boolean recovering;
+  private boolean lostBeforeAnyKey;
   private boolean faults = true;
   private int asleep;
 
@@ -74,6 +78,7 @@ public final class Loads {
     witness = new LoadWitness(cluster, sources);
     SimProcess operator = world.process(Loading.CLIENT_NAME, Role.CLIENT);
     admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
+    storage = new StorageAdmin(operator, operator.loop(), cluster.controllerAddresses());
     loading = clientOf(operator);
     app = clientOf(world.process("app", Role.CLIENT));
   }
@@ -97,16 +102,17 @@ public final class Loads {
     if (random.nextBoolean()) {
       runUntil("a key is loaded", () -> allKeys().anyMatch(witness::isStored));
     } else {
-      awaitStorageGroups();
       run(random.nextInt(8000));
     }
     if (random.nextBoolean()) {
+      lostBeforeAnyKey = allKeys().noneMatch(witness::isStored);
       replaceControllers(LOST);
     }
     run(random.nextInt(4000));
     faults = false;
     world.wires().heal();
     runUntil("the cluster opens", witness::isOpenAnywhere);
+    lostBeforeAnyKey = false;
     runUntil("a key is deleted", witness::hasSeenADelete);
     run(random.nextInt(1000));
     faults = random.nextBoolean();
@@ -119,21 +125,6 @@ public final class Loads {
     faults = false;
     world.wires().heal();
     runUntil("every server is open", () -> cluster.caches.stream().allMatch(this::isOpen));
-  }
-
-  /**
-   * Until then, storage looks as if its nodes with data were down, and a recovery waits for them.
-   */
-  private void awaitStorageGroups() {
-    for (int tries = 0; tries < LIMIT.toSeconds(); tries++) {
-      CompletableFuture<?> asked = cluster.observer.call(cluster.observerStore::highestToken);
-      runUntil("a call of storage ends", asked::isDone);
-      if (!asked.isCompletedExceptionally()) {
-        return;
-      }
-      run(200);
-    }
-    throw new Violation(Violation.Check.RECOVERY, "storage gets no groups");
   }
 
   private boolean isOpen(String cache) {
@@ -171,6 +162,13 @@ public final class Loads {
         && cluster.controllerTroubles().anyMatch(why -> why.contains("rangefence recover"))) {
       recovering = true;
       admin.recover().whenComplete((_, _) -> recovering = false);
+    }
+    if (recovering && reconciling.isDone()) {
+      // Every storage node is up, so positions that no group has were never given to one.
+      reconciling =
+          storage
+              .reconcile(List.of(), false)
+              .thenCompose(state -> storage.reconcile(state.unowned(), lostBeforeAnyKey));
     }
   }
 

@@ -48,6 +48,13 @@ class LoadsTest {
   }
 
   @Test
+  void withNoGroupMadeForItARecoveryDuringTheCreationNeverEnds() {
+    assertCaught(
+        "never happens that the cluster opens",
+        new Mutant("store.directory.Reconciliation", "mayBeNew", Mutant::returnFalse));
+  }
+
+  @Test
   void withStorageUnaskedARecoveryOpensHalfALoad() {
     assertCaught(
         "not one whole source",

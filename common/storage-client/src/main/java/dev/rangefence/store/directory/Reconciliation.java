@@ -14,6 +14,16 @@ import java.util.Locale;
  */
 public record Reconciliation(
     boolean done, List<Interval> unowned, List<String> doubts, List<String> changes) {
+  /** A doubt. Nodes that were added later look the same, while those with the data are down. */
+  public static final String MAY_BE_NEW =
+      "enough storage nodes for a new cluster report, and none has data, as when the controllers"
+          + " are lost while a cluster is being created";
+
+  /** Whether an operator may give up every position. */
+  public boolean mayBeNew() {
+    return doubts.contains(MAY_BE_NEW);
+  }
+
   public boolean isStuck() {
     return !done && !(unowned.isEmpty() && doubts.isEmpty());
   }
