@@ -1,5 +1,7 @@
 # A log knows its ancestry
 
+**Outdated in part.** A node that remembers the later writes now [stops the group](a-replica-as-its-groups-witness.md), also if the controllers return or the snapshot held memory.
+
 ## The problem
 
 Every machine is put back to a snapshot, and nobody runs `relabel`, since the cluster simply works. Later, disks of the abandoned time return.

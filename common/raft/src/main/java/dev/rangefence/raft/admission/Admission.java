@@ -4,6 +4,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Witnesses;
+import dev.rangefence.raft.admission.Inquiry.Claim;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  *       gone on without it, perhaps with its twin or under older voters, and it must not carry an
  *       outdated history into a term that the witnesses accept;
  *   <li>its snapshot has entries that such a majority gave up;
+ *   <li>a peer shows it an acknowledged entry that its log has bypassed ({@link Reminders});
+ *   <li>it has been through a {@link Standstill}. If all have, they must leap to a new term, since
+ *       an abandoned history may have gone on in the old one;
  *   <li>nobody leads it to the floor, which may be the uncommitted tail of a voter that has died.
  * </ul>
  */
@@ -41,6 +45,8 @@ public final class Admission {
   private final LocalReplica replica;
   private final Responder responder;
   private final Applicant applicant;
+  private final Reminders reminders;
+  private final Standstill standstill;
 
   /** Null while the replica is outside. */
   private @Nullable LogPosition floor;
@@ -56,7 +62,10 @@ public final class Admission {
     this.roster = roster;
     this.replica = replica;
     this.responder = new Responder(roster, replica, this::onClaim);
-    this.applicant = new Applicant(loop, roster, replica, responder, peers, witnesses, this::admit);
+    this.reminders = new Reminders(roster, replica, peers);
+    this.standstill = new Standstill(loop.clock());
+    this.applicant =
+        new Applicant(loop, roster, replica, responder, reminders, peers, witnesses, this::admit);
   }
 
   public void start() {
@@ -74,12 +83,26 @@ public final class Admission {
 
   /** Completes with nothing if the disk did not take what had to be stored. */
   public CompletableFuture<Optional<Report>> answer(Inquiry inquiry) {
+    if (inquiry.purpose() instanceof Claim claim && roster.isKin(inquiry.lineage())) {
+      if (claim.term() == Claim.NO_TERM) {
+        boolean confirmed = reminders.hear(inquiry.from().name(), claim.floor());
+        tick();
+        return CompletableFuture.completedFuture(
+            confirmed ? Optional.of(responder.report(null)) : Optional.empty());
+      }
+      reminders.remindIfBeyond(inquiry.from(), claim.term());
+    }
     return responder.answer(inquiry);
   }
 
   /** Whether the replica may take entries and snapshots, and acknowledge them. */
   public boolean mayFollow() {
     return floor != null && !roster.isSuperseded();
+  }
+
+  /** Whether this leader may change the replica's log. If not, it may be a moment later. */
+  public boolean mayTakeFrom(String leader, long term) {
+    return reminders.isConfirmedBy(leader, term);
   }
 
   public boolean mayVoteFor(LogPosition candidate) {
@@ -91,8 +114,14 @@ public final class Admission {
     return atFloor;
   }
 
+  /** Whether a peer has an acknowledged entry that this log has bypassed. Any thread may ask. */
+  public boolean isDisputed() {
+    return reminders.objection().isPresent();
+  }
+
   /** Call it with the term of each Raft message, before asking what the replica may do. */
   public void noteTerm(long term) {
+    leaveAfterStandstill();
     if (floor == null) {
       return;
     }
@@ -137,11 +166,21 @@ public final class Admission {
     }
   }
 
+  private void leaveAfterStandstill() {
+    if (standstill.hasEnded()
+        && floor != null
+        && !replica.acknowledged().equals(LogPosition.START)) {
+      ReplicaState own = replica.state();
+      leave(roster.self().name().equals(own.leader()) ? own.term() + 1 : own.term(), false);
+    }
+  }
+
   private void tick() {
+    leaveAfterStandstill();
     if (floor == null) {
       return;
     }
-    if (roster.isSuperseded()) {
+    if (roster.isSuperseded() || isDisputed()) {
       leave(replica.state().term() + 1, false);
     } else if (!atFloor) {
       approach(floor, replica.state());

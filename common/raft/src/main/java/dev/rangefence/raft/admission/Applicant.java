@@ -54,6 +54,7 @@ final class Applicant {
   private final Roster roster;
   private final LocalReplica replica;
   private final Responder responder;
+  private final Reminders reminders;
   private final Inquirer inquirer;
   private final WitnessCalls witnesses;
   private final ObjLongConsumer<LogPosition> admitted;
@@ -75,6 +76,7 @@ final class Applicant {
       Roster roster,
       LocalReplica replica,
       Responder responder,
+      Reminders reminders,
       Peers peers,
       Witnesses witnesses,
       ObjLongConsumer<LogPosition> admitted) {
@@ -82,6 +84,7 @@ final class Applicant {
     this.roster = roster;
     this.replica = replica;
     this.responder = responder;
+    this.reminders = reminders;
     this.inquirer = new Inquirer(roster, peers);
     this.witnesses = new WitnessCalls(loop, witnesses);
     this.admitted = admitted;
@@ -113,6 +116,12 @@ final class Applicant {
     then(
         inquirer.askAll(roster.addressesToAsk(), new Look(), it -> rollOf(it).isComplete()),
         reports -> {
+          reports.forEach(reminders::see);
+          Optional<String> objection = reminders.objection();
+          if (objection.isPresent()) {
+            retry(objection.get(), LONG_PAUSE);
+            return;
+          }
           RollCall roll = rollOf(reports);
           roll.leadingSuccessor()
               .ifPresentOrElse(leader -> yieldTo(leader, roll), () -> choose(roll));

@@ -18,8 +18,8 @@ public record Boot(String name, long number) {
 
   /**
    * Rises by a leap each second, which is faster than a group's own terms do. If the clock is
-   * right, a disk of an abandoned history is therefore merely outdated, and catches up. If not, its
-   * {@link Ancestry} keeps it out, and an operator must empty it.
+   * right, an abandoned history therefore has the lower terms, so that the witnesses, who keep the
+   * highest position, keep that of its successor.
    */
   static long termAt(long wallMillis) {
     return Math.clamp(wallMillis / 1000, 0, LAST_SECOND) * LEAP;
@@ -33,7 +33,7 @@ public record Boot(String name, long number) {
    * Whether a term rose by a claim, and not by elections. Two claims from one term are too close to
    * be told apart twice in a million times.
    */
-  static boolean isLeap(long fromTerm, long toTerm) {
+  public static boolean isLeap(long fromTerm, long toTerm) {
     return toTerm - fromTerm > SMALLEST_LEAP;
   }
 

@@ -27,7 +27,12 @@ public record Inquiry(
   /**
    * Enter {@code term}, and vote for no log short of {@code floor}. The witnesses know of nothing
    * beyond that floor, and have promised to refuse earlier terms.
+   *
+   * <p>With {@link #NO_TERM} it is one of the {@link Reminders} that {@code floor} was
+   * acknowledged. Only a peer that has that entry answers it.
    */
   @Tag(3)
-  public record Claim(long term, LogPosition floor) implements Purpose {}
+  public record Claim(long term, LogPosition floor) implements Purpose {
+    static final long NO_TERM = 0;
+  }
 }

@@ -11,6 +11,12 @@ public interface LocalReplica {
   /** That of the durable log. */
   Ancestry ancestry();
 
+  /**
+   * An entry of this log that is durably known to have been acknowledged, from the last era that
+   * has one. The start if none is known.
+   */
+  LogPosition acknowledged();
+
   /** Ends this run, so that its files are thrown away and fetched anew. */
   void discard();
 

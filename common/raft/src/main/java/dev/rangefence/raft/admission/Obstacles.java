@@ -65,6 +65,13 @@ final class Obstacles {
         .formatted(acknowledged.index(), acknowledged.term());
   }
 
+  static String twoHistories(String peer, LogPosition acknowledged) {
+    return ("this disk and that of %s are from two histories, since the cluster once went back in"
+                + " time: that one has entry %d of term %d, which was acknowledged, and this one"
+                + " went on without it. Choose one, as \"Two histories\" in deployment.md says")
+        .formatted(peer, acknowledged.index(), acknowledged.term());
+  }
+
   static String tooFewVoters(RollCall roll) {
     if (roll.hasSuccessors()) {
       return "this disk is a copy from before the group's ledgers were deleted, and catches up once"

@@ -35,10 +35,7 @@ final class Responder {
       if (!written) {
         return completedFuture(Optional.empty());
       }
-      boolean kin =
-          !roster.isForeign(inquiry.lineage())
-              || Lineage.areRelated(roster.lineage(), inquiry.lineage());
-      return inquiry.purpose() instanceof Prove && kin
+      return inquiry.purpose() instanceof Prove && roster.isKin(inquiry.lineage())
           ? replica.prove().thenApply(proof -> Optional.of(report(proof.orElse(null))))
           : completedFuture(Optional.of(report(null)));
     });

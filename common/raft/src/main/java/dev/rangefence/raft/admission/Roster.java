@@ -202,6 +202,11 @@ public final class Roster {
     return lineage != 0 && otherLineage != 0 && lineage != otherLineage;
   }
 
+  /** Whether it is this group, even if from before or after its rosters were deleted. */
+  boolean isKin(long otherLineage) {
+    return !isForeign(otherLineage) || Lineage.areRelated(lineage, otherLineage);
+  }
+
   void found(RandomGenerator random) {
     lineage = Lineage.draw(formerLineage, random);
   }

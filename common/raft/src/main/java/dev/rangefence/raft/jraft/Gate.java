@@ -128,7 +128,8 @@ final class Gate {
     if (closed
         || !call.to().equals(roster.self().name())
         || !counts(call.from(), call.lineage(), call.boots(), call.request())
-        || !mayReceive(request)) {
+        || !mayReceive(request)
+        || (changesTheLog(request) && !admission.mayTakeFrom(call.from(), call.request().term()))) {
       return CompletableFuture.completedFuture(new Declined("the replica cannot take that now"));
     }
     Response response = new Response();
@@ -195,6 +196,10 @@ final class Gate {
       case TimeoutNowRequest _ -> admission.mayStand() && vitals.responsive();
       default -> false;
     };
+  }
+
+  private static boolean changesTheLog(Message request) {
+    return request instanceof AppendEntriesRequest || request instanceof InstallSnapshotRequest;
   }
 
   private boolean maySupport(RequestVoteRequest vote) {

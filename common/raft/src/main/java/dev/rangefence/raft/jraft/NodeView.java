@@ -27,6 +27,7 @@ final class NodeView implements LocalReplica {
   private final NodeImpl node;
   private final SegmentLog log;
   private final Shelf shelf;
+  private final AcknowledgedFile acknowledged;
   private final Vitals vitals;
   private final LeaderTerm<?, ?> leaderTerm;
   private final ElectionPacer pacer;
@@ -39,6 +40,7 @@ final class NodeView implements LocalReplica {
       NodeImpl node,
       SegmentLog log,
       Shelf shelf,
+      AcknowledgedFile acknowledged,
       Vitals vitals,
       LeaderTerm<?, ?> leaderTerm,
       ElectionPacer pacer,
@@ -46,6 +48,7 @@ final class NodeView implements LocalReplica {
     this.node = node;
     this.log = log;
     this.shelf = shelf;
+    this.acknowledged = acknowledged;
     this.vitals = vitals;
     this.pacer = pacer;
     this.data = group.data();
@@ -85,6 +88,11 @@ final class NodeView implements LocalReplica {
   @Override
   public Ancestry ancestry() {
     return new StoredAncestry(shelf, log).read();
+  }
+
+  @Override
+  public LogPosition acknowledged() {
+    return acknowledged.position();
   }
 
   @Override

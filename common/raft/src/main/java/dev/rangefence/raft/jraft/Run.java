@@ -51,6 +51,7 @@ final class Run<C, R> {
   private final Group<C, R> group;
   private final NodeContext context;
   private final VoteFile votes;
+  private final AcknowledgedFile acknowledged;
   private final SegmentLog log;
   private final LogAdapter logStorage;
   private final SnapshotAdapter snapshotStorage;
@@ -82,6 +83,7 @@ final class Run<C, R> {
     this.context = group.context();
     Path data = Folders.create(group.data());
     votes = new VoteFile(data.resolve("vote"), this::mayVoteFor, faults);
+    acknowledged = new AcknowledgedFile(data.resolve("acknowledged"), context.workers());
     vitals = new Vitals(votes, context, faults);
     shelf = new Shelf(data.resolve("snapshots"), group.machine().fileCheck());
     long snapshotIndex = shelf.latest().map(Manifest::index).orElse(0L);
@@ -112,7 +114,8 @@ final class Run<C, R> {
             faults);
     pacer =
         new ElectionPacer(node, context.self().name(), TICK, context.settings().electionTimeout());
-    replica = new NodeView(group, node, log, shelf, vitals, leaderTerm, pacer, roster);
+    replica =
+        new NodeView(group, node, log, shelf, acknowledged, vitals, leaderTerm, pacer, roster);
     admission = replica.admission;
     gossip = new Gossip(context.loop(), roster, replica, context.peersOf(group.name()));
     forks =
@@ -184,6 +187,7 @@ final class Run<C, R> {
     tasks.moveTo(context.workers());
     node.shutdown();
     node.join();
+    acknowledged.close();
     try {
       log.close();
     } catch (IOException e) {
@@ -213,6 +217,14 @@ final class Run<C, R> {
     pacer.lostConnectionFrom(peer);
     gossip.forget(peer);
     fullDisks.tick(leaderTerm.leading());
+  }
+
+  /** Within one term, all that comes before an acknowledged entry is as safe as that. */
+  void noteAcknowledged(LogPosition entry) {
+    LogPosition last = log.last();
+    if (last.term() == entry.term()) {
+      acknowledged.note(last.reaches(entry) ? entry : last);
+    }
   }
 
   /** See {@link CopySource}. Call it on the peer loop. */

@@ -144,6 +144,16 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public void noteAcknowledged(LogPosition position) {
+    // The replicas here share one log.
+  }
+
+  @Override
+  public boolean isDisputed() {
+    return false;
+  }
+
+  @Override
   public Membership membership() {
     return group.membership();
   }

@@ -27,6 +27,15 @@ final class TestWitness implements Witnesses {
     acknowledged = only;
   }
 
+  synchronized Answer state() {
+    return new Answer(acknowledged, promisedTerm);
+  }
+
+  synchronized void goBackTo(Answer state) {
+    acknowledged = state.acknowledged();
+    promisedTerm = state.promisedTerm();
+  }
+
   /** Whether what {@code leader} has just answered may be acted on. */
   synchronized boolean accepts(Replica<?, ?> leader) {
     LogPosition position = leader.position();

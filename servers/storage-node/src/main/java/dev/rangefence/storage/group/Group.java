@@ -191,6 +191,7 @@ public final class Group {
     return onLoop(() -> {
       GroupMark own = positionOf(id, replica());
       machine.unrecorded().hear(through, own);
+      replica().noteAcknowledged(new LogPosition(through.term(), through.index()));
       long index = Math.min(own.index(), machine.unrecorded().recordedThrough());
       return completedFuture(GroupMark.at(id, own.term(), index));
     });
@@ -244,6 +245,10 @@ public final class Group {
         status.appliedIndex(),
         status.trouble() == null,
         replica().leading() ? leaderReport : null);
+  }
+
+  public boolean isDisputed() {
+    return replica().isDisputed();
   }
 
   public Optional<String> trouble() {

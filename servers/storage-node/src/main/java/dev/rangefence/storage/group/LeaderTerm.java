@@ -3,6 +3,7 @@ package dev.rangefence.storage.group;
 import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.storage.engine.NotInMemoryException;
@@ -86,6 +87,7 @@ final class LeaderTerm {
     if (!over) {
       recorded = recorded.merge(through);
       unrecorded().noteOnRecord(through.index());
+      replica.noteAcknowledged(new LogPosition(through.term(), through.index()));
       news.spread();
       heldReplies.release();
     }

@@ -1,0 +1,97 @@
+package dev.rangefence.raft.admission;
+
+import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.admission.Inquiry.Claim;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * Makes each replica a witness of its own group, for when the other witnesses are from an abandoned
+ * history too (G9).
+ *
+ * <p>A replica keeps a {@linkplain LocalReplica#acknowledged position that was acknowledged}. Only
+ * a leap of the term can take a log past that entry without it. So the replica takes nothing from a
+ * leader beyond such a leap until that has confirmed the entry, and it reminds every peer whose log
+ * is beyond one. A peer that has bypassed the entry stays out from then on.
+ *
+ * <p>Neither side can tell which of the two histories is the later one, so neither gives way. The
+ * objection ends when its replica has been emptied, or with this run.
+ */
+final class Reminders {
+  private final Roster roster;
+  private final LocalReplica replica;
+  private final Inquirer inquirer;
+  private final Map<String, LogPosition> objections = new ConcurrentSkipListMap<>();
+  private long confirmedTerm;
+
+  Reminders(Roster roster, LocalReplica replica, Peers peers) {
+    this.roster = roster;
+    this.replica = replica;
+    this.inquirer = new Inquirer(roster, peers);
+  }
+
+  /** If not, it asks that leader, so that a later call may say yes. */
+  boolean isConfirmedBy(String leader, long term) {
+    if (term == confirmedTerm || !isBeyondALeap(term)) {
+      return true;
+    }
+    LogPosition entry = replica.acknowledged();
+    roster
+        .addresses()
+        .find(leader)
+        .ifPresent(member ->
+            remind(member, entry)
+                .thenAccept(answer ->
+                    answer
+                        .filter(it -> it.name().equals(leader))
+                        .map(Report::state)
+                        .filter(it -> it.term() == term && it.last().reaches(entry))
+                        .ifPresent(_ -> confirmedTerm = term)));
+    return false;
+  }
+
+  /** Takes what a peer has said of itself. */
+  void see(Report peer) {
+    LogPosition last = peer.state().last();
+    objections.computeIfPresent(peer.name(), (_, entry) -> last.reaches(entry) ? entry : null);
+    remindIfBeyond(peer.from(), last.term());
+  }
+
+  /** Says that {@code peer} has an entry of {@code term}, or claims that term. */
+  void remindIfBeyond(Member peer, long term) {
+    if (isBeyondALeap(term)) {
+      remind(peer, replica.acknowledged());
+    }
+  }
+
+  /** Takes a reminder, and says whether this replica's log has that entry. */
+  boolean hear(String peer, LogPosition entry) {
+    if (!replica.state().last().reaches(entry)) {
+      return false;
+    } else if (replica.ancestry().bypasses(entry)) {
+      objections.put(peer, entry);
+      return false;
+    }
+    return true;
+  }
+
+  /** Why this replica must stay out, if it must. */
+  Optional<String> objection() {
+    return objections.entrySet().stream()
+        .findFirst()
+        .map(it -> Obstacles.twoHistories(it.getKey(), it.getValue()));
+  }
+
+  private CompletableFuture<Optional<Report>> remind(Member peer, LogPosition entry) {
+    return inquirer.ask(
+        peer.address(), new Claim(Claim.NO_TERM, entry), replica.state().admitted());
+  }
+
+  private boolean isBeyondALeap(long term) {
+    LogPosition entry = replica.acknowledged();
+    return !entry.equals(LogPosition.START) && Boot.isLeap(entry.term(), term);
+  }
+}

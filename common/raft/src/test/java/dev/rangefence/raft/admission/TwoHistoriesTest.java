@@ -1,0 +1,54 @@
+package dev.rangefence.raft.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.rangefence.mutation.Mutant;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A replica that remembers the later history keeps it and stops the group, by each part of G9. */
+public class TwoHistoriesTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 40);
+
+  @Test
+  void everySeedKeepsTheLaterHistory() {
+    assertThat(failureOf("seeds")).isEmpty();
+  }
+
+  @Test
+  void withoutRemindersItIsOverwritten() {
+    assertCaught("what the keeper has", "Reminders", "isBeyondALeap");
+  }
+
+  @Test
+  void withRemindersUnheededTheGroupGoesOnWithoutIt() {
+    assertCaught(
+        "the group goes on",
+        new Mutant("raft.admission.Reminders", "remindIfBeyond", code -> code.return_()));
+  }
+
+  @Test
+  void withAStandstillUnnoticedBothHistoriesHaveOneTerm() {
+    assertCaught("what the keeper has", "Standstill", "hasEnded");
+  }
+
+  public static String failureOf(String label) {
+    return LongStream.rangeClosed(1, SEEDS)
+        .boxed()
+        .flatMap(seed ->
+            Stream.ofNullable(catchThrowable(() -> new TwoHistories(seed).play()))
+                .map(failure -> "%s, %d: %s".formatted(label, seed, failure)))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static void assertCaught(String check, String type, String rule) {
+    assertCaught(check, new Mutant("raft.admission." + type, rule, Mutant::returnFalse));
+  }
+
+  private static void assertCaught(String check, Mutant mutant) {
+    assertThat(mutant.failureOf(TwoHistoriesTest.class, "mutant")).contains(check);
+  }
+}
