@@ -17,17 +17,26 @@ final class RecordNews {
   /** A follower that has restarted or missed the news hears it again within this time. */
   private static final Duration REPEAT = Duration.ofSeconds(1);
 
+  /** News after each commit of a busy group would double its messages. */
+  private static final long PAUSE_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** So many messages in each {@link #REPEAT} go without a pause. */
+  private static final int PROMPT_MESSAGES = 100;
+
   private final LeaderTerm term;
   private final Caller<TransferMessage> caller;
   private final String self;
   private final Set<Address> beingTold = new HashSet<>();
   private long toldNanos;
+  private long countedSinceNanos;
+  private int messages;
 
   RecordNews(LeaderTerm term, Caller<TransferMessage> caller, String self) {
     this.term = term;
     this.caller = caller;
     this.self = self;
     this.toldNanos = term.loop.clock().nanos();
+    this.countedSinceNanos = toldNanos;
   }
 
   void spread() {
@@ -54,11 +63,31 @@ final class RecordNews {
             term.unrecorded().hear(known, term.position());
             term.heldReplies.release();
           }
-          if (reply == null || term.isOver() || told.equals(term.recorded())) {
+          if (reply == null) {
             beingTold.remove(follower);
+          } else if (!isBusy()) {
+            tellIfOutdated(follower, told);
           } else {
-            tell(follower);
+            term.loop.schedule(PAUSE_NANOS, () -> tellIfOutdated(follower, told));
           }
         });
+  }
+
+  /** Counts one more message. */
+  private boolean isBusy() {
+    long now = term.loop.clock().nanos();
+    if (now - countedSinceNanos > REPEAT.toNanos()) {
+      countedSinceNanos = now;
+      messages = 0;
+    }
+    return ++messages > PROMPT_MESSAGES;
+  }
+
+  private void tellIfOutdated(Address follower, GroupMark told) {
+    if (term.isOver() || told.equals(term.recorded())) {
+      beingTold.remove(follower);
+    } else {
+      tell(follower);
+    }
   }
 }
