@@ -26,9 +26,11 @@ final class Segment implements Closeable {
   private static final Pattern NAME = Pattern.compile("(\\d{12})-(\\p{XDigit}{16})");
 
   /**
-   * Small, as Linux caches a file in pieces as large as its writes, and a sync walks a whole one.
+   * One block. Linux caches a file in pieces as large as its first writes, and each commit is
+   * charged for, and walks, every piece that it touches.
    */
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(32 << 10).asReadOnlyBuffer();
+  private static final ByteBuffer ZEROS =
+      ByteBuffer.allocateDirect(Framing.BLOCK_BYTES).asReadOnlyBuffer();
 
   /** Zeros are synced in steps, so that no commit waits behind one large flush. */
   private static final int ZEROS_PER_SYNC = 1 << 20;
