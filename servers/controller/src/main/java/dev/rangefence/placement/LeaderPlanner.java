@@ -83,8 +83,14 @@ final class LeaderPlanner {
         .filter(node ->
             !node.equals(lead.node())
                 && reports.isUp(node)
+                && !isRefilling(node)
                 && reports.isHealthyVoter(node, group, lead))
         .toList();
+  }
+
+  /** Its disk is then so busy that the writes of a group which it led could stall for seconds. */
+  private boolean isRefilling(String node) {
+    return reports.plan.groupsOn(node).stream().anyMatch(it -> reports.isCatchingUp(node, it));
   }
 
   private List<GroupPlan> groupsOf(String node) {

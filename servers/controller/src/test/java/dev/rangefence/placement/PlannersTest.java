@@ -187,6 +187,17 @@ final class PlannersTest {
   }
 
   @Test
+  void butNotWhileAnotherReplicaThereIsCatchingUp() {
+    threeGroups();
+    runs(3, "abc", THIRDS.get(2));
+    nodes.get("c").put(2, new ReplicaReport(2, 1, 1, false, null));
+
+    pass(Duration.ofSeconds(3));
+
+    assertThat(LeaderPlanner.steps(reports, _ -> false)).isEmpty();
+  }
+
+  @Test
   void aTabletThatIsTooLargeToHelpIsSplitRatherThanMoved() {
     threeGroups();
     runs(1, "abc", new Interval(Long.MIN_VALUE, THIRDS.get(1).last()));
