@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -25,7 +26,8 @@ import org.rocksdb.RocksDBException;
  * garbage, as where the oldest values are never replaced, must it go through those too.
  *
  * <p>On a full disk no writes come to drive compactions, and the collector would outrun the room
- * that is left. So there each compaction is asked for, and only if it fits.
+ * that is left. So there each compaction is asked for, and only if it fits. If the tables do not
+ * fit twice, it is a {@link StepwiseCompaction}.
  */
 final class Reclaimer {
   /** Blob files stay within about 1.7 times their live values. */
@@ -51,6 +53,9 @@ final class Reclaimer {
   /** A compaction goes through several levels, and a snapshot keeps its input for a while. */
   private static final int FREE_BYTES_PER_STEP_BYTE = 8;
 
+  /** The rest is for the log. */
+  private static final double LARGEST_STEP_OF_FREE = 0.75;
+
   /** So a compaction for deletes rewrites at most seven bytes for each that was deleted. */
   private static final double MAX_SHRUNK_SHARE = 0.15;
 
@@ -64,7 +69,10 @@ final class Reclaimer {
   private final RocksDB db;
   private final DiskSpace disk;
   private final Queue<DeleteRange> deleted = new ConcurrentLinkedQueue<>();
+  private final StepwiseCompaction steps;
   private long runsWithGarbage;
+  private boolean sinking;
+  private boolean onlyOnRequest;
   private boolean makingRoom;
   private volatile long liveBytes = UNKNOWN;
 
@@ -77,6 +85,7 @@ final class Reclaimer {
   Reclaimer(RocksDB db, DiskSpace disk) {
     this.db = db;
     this.disk = disk;
+    this.steps = new StepwiseCompaction(db);
   }
 
   /** Any thread may call it. */
@@ -108,7 +117,10 @@ final class Reclaimer {
       }
     }
     makingRoom =
-        disk.low() || (makingRoom && disk.tight() && hasGarbage(MAX_GARBAGE_SHARE_WHEN_FULL));
+        disk.low()
+            || steps.isSweeping()
+            || (makingRoom && disk.tight() && (sinking || hasGarbage(MAX_GARBAGE_SHARE_WHEN_FULL)));
+    compactOnlyOnRequest(disk.low());
     if (makingRoom) {
       makeRoom();
     } else if (hasGarbage(MAX_GARBAGE_SHARE)) {
@@ -152,15 +164,25 @@ final class Reclaimer {
 
   private void makeRoom() throws RocksDBException {
     stopCollecting();
-    long roomBytes =
-        disk.freeBytes()
-            - db.getLongProperty("rocksdb.cur-size-all-mem-tables")
-            - 2 * compactedBytes();
-    if (roomBytes > 0 && garbageHidden) {
+    disk.measure(); // Another replica may just have taken a step.
+    long freeBytes = disk.freeBytes() - db.getLongProperty("rocksdb.cur-size-all-mem-tables");
+    long stepBytes = (long) (LARGEST_STEP_OF_FREE * freeBytes);
+    if ((garbageHidden || sinking) && freeBytes > 2 * compactedBytes()) {
       garbageHidden = false;
+      sinking = false;
       compactAll();
-    } else if (roomBytes > 0 && hasGarbage(MAX_GARBAGE_SHARE_WHEN_FULL)) {
-      collectOnce(roomBytes);
+    } else if (steps.isSweeping()) {
+      sweep(stepBytes);
+    } else if (sinking) {
+      sinking = steps.sinkDeletes(stepBytes);
+    } else if (garbageHidden && freeBytes > 0) {
+      garbageHidden = false;
+      sinking = true;
+      try (FlushOptions options = new FlushOptions()) {
+        db.flush(options);
+      }
+    } else if (hasGarbage(MAX_GARBAGE_SHARE_WHEN_FULL)) {
+      collectOnce(stepBytes);
     }
   }
 
@@ -170,11 +192,24 @@ final class Reclaimer {
     double roomInFiles = (double) roomBytes * files / blobBytes();
     if (roomInFiles > 2) {
       setCollector(Math.min(1, (1 + roomInFiles / FREE_BYTES_PER_STEP_BYTE) / files), 1);
-      try {
-        compactAll();
-      } finally {
-        setCollector(0, 1);
-      }
+      steps.beginSweep();
+      sweep(roomBytes);
+    }
+  }
+
+  /** Half of the room is for the values that are moved. */
+  private void sweep(long roomBytes) throws RocksDBException {
+    steps.sweep(roomBytes / 2);
+    if (!steps.isSweeping()) {
+      setCollector(0, 1);
+    }
+  }
+
+  /** RocksDB's own compactions take no notice of the room that is left. */
+  private void compactOnlyOnRequest(boolean only) throws RocksDBException {
+    if (only != onlyOnRequest) {
+      db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(only).build());
+      onlyOnRequest = only;
     }
   }
 

@@ -76,6 +76,7 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             .setEnableBlobFiles(true)
             .setMinBlobSize(SMALLEST_BLOB_BYTES)
             .setBlobFileSize(memtableBytes)
+            .setTargetFileSizeBase(2L * memtableBytes)
             .setMaxOpenFiles(MAX_OPEN_FILES)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setWriteBufferSize(memtableBytes)

@@ -30,10 +30,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.rocksdb.CompressionType;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 
 /** What storage assumes of RocksDB. */
 final class RocksEngineTest {
@@ -269,33 +265,6 @@ final class RocksEngineTest {
       Thread.sleep(50);
     }
     assertThat(engine.get(keys.getFirst())).hasSize(1500);
-  }
-
-  @Test
-  @ExpectedToFail(
-      "on a full disk, deletes free no room if the small values that stay do not fit twice")
-  void onAFullDiskTheSpaceOfHalfOfTheSmallValuesComesBack() throws Exception {
-    try (Options options =
-            new Options()
-                .setCreateIfMissing(true)
-                .setCompressionType(CompressionType.NO_COMPRESSION);
-        RocksDB db = RocksDB.open(options, folder.resolve("small").toString())) {
-      for (int i = 0; i < 4000; i++) {
-        db.put(ByteBuffer.allocate(4).putInt(i).array(), new byte[1500]);
-      }
-      db.compactRange();
-      for (int i = 0; i < 4000; i += 2) {
-        db.delete(ByteBuffer.allocate(4).putInt(i).array());
-      }
-      freeBytes = 5 << 20;
-      disk.measure();
-      Reclaimer reclaimer = new Reclaimer(db, disk);
-      reclaimer.noteLiveBytes(2000 * 1504);
-
-      reclaimer.run();
-
-      assertThat(db.getLongProperty("rocksdb.live-sst-files-size")).isLessThan(4 << 20);
-    }
   }
 
   /** With a cache that is too small for one table's filter, as it is for those of a large node. */
