@@ -58,3 +58,29 @@ No time grew faster than the data. The write of 1.8 s fell in the step that kill
 
 For 0.4.0 we ran one pair, with 40,000 keys of 20 KB and 3,000 writes a second for the first 14 s, on six cores and one shared disk. A wiped node was ready after 16.4 s with the cap of 256 MiB/s, and after 15.5 s with a share of the time.
 The writes' p99 was 2.0 and 0.9 s. Both ended only after the writes had, so this shows no harm, but neither a gain nor that a refill ends under such writes.
+
+## On real processes, with slow disks
+
+To give each node a disk of its own, we kept the folders in memory and preloaded a small library. It makes a process pay for each synced byte, and for each chunk that it reads for a copy, in one queue of 100 MB/s.
+Three nodes held 40,000 keys of 20 KB, and took 1,000 writes a second throughout. At about 50 KB a write on each disk, that is half its rate. One node was wiped, and 15 s later a sender was paused for 3 s.
+
+| One run each | Before | No lead for a node that is being refilled |
+|---|---|---|
+| The node is ready, s | 65 | 60 |
+| Copied, for 800 MB of live values, MiB | 1,120 | 1,119 |
+| Write p99 before the wipe, ms | 64 | 45 |
+| The worst p99 of 8 s in the refill, apart from the pause, ms | 1,966 | 236 |
+| Writes refused apart from the pause | 718 | 0 |
+
+The copy took up to 47 MB/s, and the election did not start it again. During the pause no group had a majority, so about 1,100 writes were refused in each run.
+
+The first run found a fault. The replica that finished first was made leader, while the other two replayed their logs as fast as the disk allowed. That stalled RocksDB for seconds, and with it the new leader.
+Placement now gives no lead to a node on which any replica is catching up. The replay itself is still not paced, and the node's health can say for a moment that its disk has stalled.
+
+## A silent zone, and deletes
+
+Six nodes in three zones held 1 GB, with the default `gone-after` of 5 minutes. One zone was paused for 6 minutes, under 20 writes a second. No node opened a new replica, and 12 of 7,200 writes failed, in the first minute.
+Storage had settled 12 s after the zone woke. Its two nodes wrote 361 MB for that, and held 2,400 MB of files.
+
+One node with 4 GB of values took 4,680 MB. After every other key was deleted, that rose to 5,438 MB while the collector worked, and fell to 3,912 within 50 s. After the rest was deleted it was 606 MB within 25 s, mostly the log and the spare room.
+On the six small nodes, deleting half freed next to nothing: their logs and spare room were larger than their values.

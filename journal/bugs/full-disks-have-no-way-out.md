@@ -17,8 +17,8 @@ We first let a full follower take every entry that was not yet committed. One th
 
 A compaction for deletes rewrites up to seven bytes of tables for each byte deleted. A node whose disk another program fills for a while loses its replicas to others, and gets them back later.
 
-A full replica whose *live* keys and small values do not fit twice in the reserve still cannot compact. Adding a node is the way out there.
-Compacting range by range does not help, since the deletes must first pass through a whole level. A test that is expected to fail shows it.
+A full replica whose *live* keys and small values did not fit twice in the reserve could not compact until [0.4.0](#steps-whose-size-is-known).
+Compacting range by range does not help, since the deletes must first pass through a whole level.
 
 ## Compacting file by file
 
@@ -36,3 +36,15 @@ Only the last fits in the reserve, and nothing tells so beforehand. A step's inp
 In the product it is worse: the last snapshot links to each input until the next one. A step that overruns takes the room of the log, which deletes and elections need. **So it is not in the product.**
 
 The test could be made to pass by a closer estimate, since its 3 MB fit once in the room that it has. That would only move the limit.
+
+## Steps whose size is known
+
+That trial had the answer in it: a step's input bounds its output, and RocksDB's list of tables gives the input beforehand. What it lacked was a way to make a step smaller.
+A table can be compacted into its own level, which reads nothing else. `StepwiseCompaction` cuts a table of deletes into eight that way, until a piece and the tables under it fit in three quarters of the free room.
+If not even a piece with two tables fits, it waits for the next snapshot to let the old files go. Tables are now an eighth of the reserve, so that they fit on a small disk too.
+
+The collector of large values had the same limit, since it ran inside one compaction of all tables. By arithmetic, a node of the target's size has too many keys for that. It now rewrites each table in its place, as many at a time as fit.
+RocksDB's own compactions are off while the disk is full, since they take no notice of the room.
+
+`ReclaimerTest` replaces the test that was expected to fail. Its tables are over five times the reserve, it counts the files that a snapshot would keep, and it fails on the former code for both small and large values. We did not run this on a file system that is really full.
+One block of deletes that spans more tables than fit stays where it is.
