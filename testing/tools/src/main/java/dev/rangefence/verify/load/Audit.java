@@ -8,9 +8,12 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Key;
 import dev.rangefence.verify.history.Operation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,38 +22,57 @@ import org.jspecify.annotations.Nullable;
 public final class Audit {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** One scan asks one storage group at a time, and took ten minutes for 10 GB. */
+  private static final int SCANS = 16;
+
   private Audit() {}
 
   /** Adds what it finds to the reader's history, and returns it. */
   public static Map<Key, Versioned> by(RecordedClient reader) {
-    Map<Key, Versioned> stored = new LinkedHashMap<>();
+    Map<Key, Versioned> stored = new ConcurrentSkipListMap<>();
     for (Operation operation : reader.recorder().history().operations()) {
       stored.put(operation.key(), Versioned.ABSENT);
     }
     long startNanos = reader.recorder().nanos();
-    scan(reader.client(), stored::replace);
-    reader
-        .recorder()
-        .audited(List.copyOf(stored.keySet()), List.copyOf(stored.values()), startNanos);
+    List<Key> keys = List.copyOf(stored.keySet());
+    int share = Math.ceilDiv(keys.size(), SCANS);
+    List<CompletableFuture<Void>> scans = new ArrayList<>();
+    for (int from = 0; from < keys.size(); from += share) {
+      Key after = from == 0 ? null : keys.get(from - 1);
+      Key last = keys.get(Math.min(from + share, keys.size()) - 1);
+      scans.add(
+          CompletableFuture.runAsync(
+              () -> scan(reader.client(), after, last, stored::replace),
+              Thread::startVirtualThread));
+    }
+    scans.forEach(CompletableFuture::join);
+    reader.recorder().audited(keys, List.copyOf(stored.values()), startNanos);
     return stored;
   }
 
   /** All that storage holds. */
   public static Map<Key, Versioned> everything(RangefenceClient client) {
     Map<Key, Versioned> stored = new LinkedHashMap<>();
-    scan(client, stored::put);
+    scan(client, null, null, stored::put);
     return stored;
   }
 
-  /** Holds one page at a time, since a cluster may have far more data than this process memory. */
-  private static void scan(RangefenceClient client, BiConsumer<Key, Versioned> each) {
-    Key after = null;
+  /**
+   * Reads from behind {@code start} at least up to {@code last}, where null is no bound. It holds
+   * one page at a time, since a cluster may have far more data than this process memory.
+   */
+  private static void scan(
+      RangefenceClient client,
+      @Nullable Key start,
+      @Nullable Key last,
+      BiConsumer<Key, Versioned> each) {
+    Key after = start;
     do {
       Page page = pageAfter(after, client);
       page.items()
           .forEach(item -> each.accept(item.key(), new Versioned(item.value(), item.version())));
       after = page.resumeAfter();
-    } while (after != null);
+    } while (after != null && (last == null || after.compareTo(last) < 0));
   }
 
   private static Page pageAfter(@Nullable Key after, RangefenceClient client) {
