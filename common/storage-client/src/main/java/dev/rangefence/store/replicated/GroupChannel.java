@@ -2,7 +2,6 @@ package dev.rangefence.store.replicated;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.CallFailure;
-import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Stored;
@@ -78,14 +77,13 @@ final class GroupChannel implements LeaderSearch.Listener {
   private static final long RELAYED_PROBE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The connections to a leader: the first, and those of its two {@link Lane}s. */
-  record Callers(
-      Caller<StorageMessage> first, Caller<StorageMessage> lane, Caller<StorageMessage> reads) {}
+  record Callers(StorageCaller first, StorageCaller lane, StorageCaller reads) {}
 
   private record Attempt(PendingRequest pending, LeaderPath to, long sentNanos) {}
 
   private final int group;
   private final Loop loop;
-  private final Caller<StorageMessage> caller;
+  private final StorageCaller caller;
   final Lane lane;
   private final Lane readLane;
   private final Witness witness;
@@ -278,7 +276,7 @@ final class GroupChannel implements LeaderSearch.Listener {
         });
   }
 
-  private Caller<StorageMessage> callerFor(PendingRequest pending, LeaderPath leader) {
+  private StorageCaller callerFor(PendingRequest pending, LeaderPath leader) {
     if (pending.request instanceof ReadEach) {
       return readLane.caller;
     }

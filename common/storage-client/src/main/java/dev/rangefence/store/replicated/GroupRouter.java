@@ -1,7 +1,6 @@
 package dev.rangefence.store.replicated;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.WriteResult;
@@ -31,9 +30,9 @@ final class GroupRouter implements GroupChannel.Listener {
   private final Loop loop;
   private final Witness witness;
   private final Map<Integer, LeaderNews> news;
-  private final Caller<StorageMessage> caller;
-  private final Caller<StorageMessage> reads;
-  private final List<Caller<StorageMessage>> lanes;
+  private final StorageCaller caller;
+  private final StorageCaller reads;
+  private final List<StorageCaller> lanes;
   private final Map<Integer, GroupChannel> channels = new TreeMap<>();
   private int openRequests;
   private long openWriteBytes;
@@ -42,6 +41,7 @@ final class GroupRouter implements GroupChannel.Listener {
 
   GroupRouter(
       Network network,
+      SharedLinks links,
       Loop loop,
       List<Address> controllers,
       Witness witness,
@@ -49,11 +49,11 @@ final class GroupRouter implements GroupChannel.Listener {
     this.news = news;
     this.witness = witness;
     this.loop = loop;
-    this.caller = new Caller<>(network, StorageMessage.PROTOCOL, loop);
-    this.reads = new Caller<>(network, StorageMessage.READS, loop);
+    this.caller = new StorageCaller(links, StorageMessage.PROTOCOL, loop);
+    this.reads = new StorageCaller(links, StorageMessage.READS, loop);
     this.lanes =
         IntStream.range(0, Lane.COUNT)
-            .mapToObj(lane -> new Caller<>(network, Lane.protocol(lane), loop))
+            .mapToObj(lane -> new StorageCaller(links, Lane.protocol(lane), loop))
             .toList();
     this.routes =
         new Routes(
@@ -124,7 +124,7 @@ final class GroupRouter implements GroupChannel.Listener {
     routes.close();
     caller.close();
     reads.close();
-    lanes.forEach(Caller::close);
+    lanes.forEach(StorageCaller::close);
     channels.values().forEach(GroupChannel::handBack);
   }
 

@@ -2,7 +2,6 @@ package dev.rangefence.store.replicated;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.internal.Backoff;
-import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
@@ -40,7 +39,7 @@ public final class Lane {
           .mapToObj(lane -> StorageMessage.PROTOCOL.named("storage-lane-" + lane))
           .toList();
 
-  final Caller<StorageMessage> caller;
+  final StorageCaller caller;
 
   private final int group;
   private final Clock clock;
@@ -55,7 +54,7 @@ public final class Lane {
   private @Nullable Address openTo;
   private long nextProbeNanos;
 
-  Lane(int group, Caller<StorageMessage> caller, Clock clock) {
+  Lane(int group, StorageCaller caller, Clock clock) {
     this.group = group;
     this.caller = caller;
     this.clock = clock;

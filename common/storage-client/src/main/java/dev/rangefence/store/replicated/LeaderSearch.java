@@ -1,7 +1,6 @@
 package dev.rangefence.store.replicated;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Standing;
@@ -41,7 +40,7 @@ final class LeaderSearch {
   private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final int group;
-  private final Caller<StorageMessage> caller;
+  private final StorageCaller caller;
   private final Clock clock;
   private final Witness witness;
   private final Listener listener;
@@ -56,8 +55,7 @@ final class LeaderSearch {
   /** When the first question went out that no word from the leader has followed. */
   private @Nullable Long unansweredSinceNanos;
 
-  LeaderSearch(
-      int group, Caller<StorageMessage> caller, Clock clock, Witness witness, Listener listener) {
+  LeaderSearch(int group, StorageCaller caller, Clock clock, Witness witness, Listener listener) {
     this.group = group;
     this.caller = caller;
     this.clock = clock;

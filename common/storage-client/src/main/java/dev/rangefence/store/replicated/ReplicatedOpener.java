@@ -9,6 +9,7 @@ import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.directory.WitnessReporter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +25,20 @@ import org.jspecify.annotations.Nullable;
 final class ReplicatedOpener implements Store.Opener {
   private static final Duration REPORT_PAUSE = Duration.ofMillis(250);
 
+  /**
+   * Up to this many stores after the first have connections of their own, and further ones share
+   * those. That costs a call two changes of thread, and keeps a storage node from having three
+   * connections for each core of the fleet.
+   */
+  private static final int MAX_SETS_OF_LINKS = 8;
+
   private final Network network;
   private final List<Address> controllers;
   private final Witness witness = new Witness();
   private final Map<Integer, LeaderNews> news = new ConcurrentHashMap<>();
   private final SequencedMap<ReplicatedStore, Loop> open = new LinkedHashMap<>();
+  private final Map<Integer, SharedLinks> links = new HashMap<>();
+  private int opened;
   private @Nullable WitnessReporter reporter;
   private @Nullable RouteWatch routes;
 
@@ -40,10 +50,18 @@ final class ReplicatedOpener implements Store.Opener {
   @Override
   public synchronized Store open(Loop loop) {
     ReplicatedStore store =
-        new ReplicatedStore(network, loop, controllers, witness, news, this::closed);
+        new ReplicatedStore(
+            network, nextLinks().join(loop), loop, controllers, witness, news, this::closed);
     open.put(store, loop);
     keepReporting();
     return store;
+  }
+
+  /** A cache server renews its lease through its first store, which so waits for no busy loop. */
+  private SharedLinks nextLinks() {
+    return opened++ == 0
+        ? new SharedLinks(network)
+        : links.computeIfAbsent(opened % MAX_SETS_OF_LINKS, _ -> new SharedLinks(network));
   }
 
   @Override

@@ -66,13 +66,14 @@ public final class ReplicatedStore implements Store {
 
   ReplicatedStore(
       Network network,
+      SharedLinks links,
       Loop loop,
       List<Address> controllers,
       Witness witness,
       Map<Integer, LeaderNews> news,
       Consumer<Store> onClose) {
     this.loop = loop;
-    this.router = new GroupRouter(network, loop, controllers, witness, news);
+    this.router = new GroupRouter(network, links, loop, controllers, witness, news);
     this.onClose = onClose;
     loop.execute(() -> router.routes.doubt(Long.MIN_VALUE));
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Write;
@@ -34,6 +33,7 @@ final class GroupChannelTest implements GroupChannel.Listener {
   private final SimWorld world = new SimWorld(1);
   private final SimProcess node = world.process("storage-1", Role.STORAGE);
   private final SimProcess cache = world.process("cache-1", Role.CACHE);
+  private final SharedLinks links = new SharedLinks(cache).join(cache.loop());
   private final List<PendingRequest> retried = new ArrayList<>();
   private final LeaderNews news = new LeaderNews(cache.loop().clock().nanos());
   private final GroupChannel channel =
@@ -41,9 +41,9 @@ final class GroupChannelTest implements GroupChannel.Listener {
           1,
           cache.loop(),
           new GroupChannel.Callers(
-              new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
-              new Caller<>(cache, LANE, cache.loop()),
-              new Caller<>(cache, StorageMessage.READS, cache.loop())),
+              new StorageCaller(links, StorageMessage.PROTOCOL, cache.loop()),
+              new StorageCaller(links, LANE, cache.loop()),
+              new StorageCaller(links, StorageMessage.READS, cache.loop())),
           new Witness(),
           news,
           this);

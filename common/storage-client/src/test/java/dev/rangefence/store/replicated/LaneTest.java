@@ -2,7 +2,6 @@ package dev.rangefence.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Role;
@@ -16,7 +15,8 @@ import org.junit.jupiter.api.Test;
 final class LaneTest {
   private final SimWorld world = new SimWorld(1);
   private final SimProcess cache = world.process("cache-1", Role.CACHE);
-  private final Caller<StorageMessage> caller = new Caller<>(cache, Lane.protocol(1), cache.loop());
+  private final SharedLinks links = new SharedLinks(cache).join(cache.loop());
+  private final StorageCaller caller = new StorageCaller(links, Lane.protocol(1), cache.loop());
   private final Lane one = new Lane(1, caller, cache.clock());
   private final Lane nine = new Lane(9, caller, cache.clock());
   private final List<String> closed = new ArrayList<>();
