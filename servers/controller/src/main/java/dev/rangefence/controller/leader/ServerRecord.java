@@ -49,6 +49,12 @@ final class ServerRecord {
   /** The smoothed load of its ranges. */
   float load;
 
+  /** The same, smoothed for longer. */
+  float steadyLoad;
+
+  /** In how many of the sharder's rounds in a row it has been overloaded. */
+  int overloadedRounds;
+
   /** Whether it may still take the cluster for closed (I9). */
   boolean closed;
 

@@ -10,13 +10,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Splits, moves and merges ranges by their load.
  *
  * <p>Each round it gives every hot key a range of its own, and moves the busiest ranges that fit
- * from overloaded servers to the idlest. If none fits, it splits the busiest at its median. Pieces
- * that have cooled are merged again. The thresholds lie far apart, so that noise causes no moves.
+ * from overloaded servers to the idlest. If none fits, it splits the busiest at its median. A
+ * server that stays underused gets ranges from the busiest in the same way. Pieces that have cooled
+ * are merged again. The thresholds lie far apart, so that noise causes no moves.
  */
 final class Sharder {
   /** Nobody waits for the controller's own moves, so their targets get time to prefetch. */
@@ -42,9 +44,16 @@ final class Sharder {
 
   // Shares of the mean load of a server.
   private static final double OVERLOADED = 1.2;
+  private static final double BESIDE_A_HOT_KEY = 0.3;
   private static final double HOT_KEY = 0.25;
   private static final double COLD_RANGE = 0.05;
   private static final double WORTH_MOVING = 0.002;
+
+  /** Of the median load. */
+  private static final double UNDERUSED = 0.75;
+
+  /** A shorter surge would be over before its moves had paid. */
+  private static final int ROUNDS_TO_ACT = 4;
 
   private static final int MAX_SERVERS_RELIEVED = 32;
   private static final int MAX_MOVES_PER_SERVER = 16;
@@ -53,9 +62,12 @@ final class Sharder {
 
   private final Leader leader;
   private final RangeTable ranges;
-  private List<ServerRecord> overloadedBefore = List.of();
   private final Map<Interval, Long> movedInRound = new HashMap<>();
   private final Map<Interval, Long> hotInRound = new HashMap<>();
+
+  /** In how many rounds in a row each position has been hot. */
+  private Map<Long, Integer> hotRounds = Map.of();
+
   private long rounds;
   private long mergeCursor = Long.MIN_VALUE;
 
@@ -77,28 +89,58 @@ final class Sharder {
       return;
     }
     double mean = servers.stream().mapToDouble(server -> server.load).average().orElse(0);
-    List<ServerRecord> busy = servers.stream().filter(server -> server.load >= BUSY).toList();
-    List<ServerRecord> overloaded =
-        busy.stream()
-            .filter(server -> servers.size() > 1 && !isolateHotKeys(server, mean))
-            .filter(server -> server.load > OVERLOADED * mean)
-            .sorted(Comparator.<ServerRecord>comparingDouble(server -> server.load).reversed())
-            .limit(MAX_SERVERS_RELIEVED)
+    Map<Long, Integer> hotBefore = hotRounds;
+    hotRounds = new HashMap<>();
+    List<ServerRecord> busy =
+        servers.stream()
+            .filter(server -> server.load >= BUSY && servers.size() > 1)
+            .filter(server -> !isolateHotKeys(server, mean, hotBefore))
+            .sorted(Comparator.<ServerRecord>comparingDouble(t -> t.steadyLoad).reversed())
             .toList();
-    // Servers report at different moments, so a sudden rise looks like an imbalance for one round.
-    overloaded.stream()
-        .filter(overloadedBefore::contains)
+    double steadyMean = servers.stream().mapToDouble(t -> t.steadyLoad).average().orElse(0);
+    for (ServerRecord server : servers) {
+      boolean overloaded =
+          isOverloaded(server, server.report.total(), mean)
+              && server.steadyLoad > OVERLOADED * steadyMean;
+      server.overloadedRounds = overloaded ? server.overloadedRounds + 1 : 0;
+    }
+    Stream.concat(
+            busy.stream().filter(server -> server.overloadedRounds >= ROUNDS_TO_ACT),
+            busy.stream()
+                .filter(server -> server.steadyLoad <= OVERLOADED * steadyMean)
+                .limit(countUnderused(servers)))
+        .limit(MAX_SERVERS_RELIEVED)
+        .toList()
         .forEach(server -> relieve(server, servers, mean));
-    overloadedBefore = overloaded;
     mergeCold(COLD_RANGE * Math.max(mean, BUSY));
   }
 
+  /** A hot key raises the mean, and would make ordinary servers look underused beside that. */
+  private long countUnderused(List<ServerRecord> servers) {
+    double median =
+        servers.stream().mapToDouble(t -> t.steadyLoad).sorted().toArray()[servers.size() / 2];
+    return servers.stream()
+        .filter(server -> Math.max(server.load, server.steadyLoad) < UNDERUSED * median)
+        .filter(leader.leases::takesMoves)
+        .count();
+  }
+
+  /** Beside a key that is too hot for any server, moving the last quiet ranges would not help. */
+  private static boolean isOverloaded(ServerRecord server, double load, double mean) {
+    List<PositionLoad> hot = server.report.hot();
+    double hottest = hot.isEmpty() ? 0 : hot.getFirst().load();
+    return load > Math.max(OVERLOADED * mean, hottest + BESIDE_A_HOT_KEY * mean);
+  }
+
   /** Returns whether it split anything, in which case the server's loads are out of date. */
-  private boolean isolateHotKeys(ServerRecord server, double mean) {
+  private boolean isolateHotKeys(ServerRecord server, double mean, Map<Long, Integer> before) {
     boolean split = false;
     for (PositionLoad hot : server.report.hot()) {
       Range range = ranges.at(hot.position());
-      if (hot.load() >= HOT_KEY * Math.max(mean, BUSY) && leader.mover.isAtRest(range)) {
+      if (hot.load() >= HOT_KEY * Math.max(mean, BUSY)
+          && hotRounds.merge(hot.position(), before.getOrDefault(hot.position(), 0) + 1, Math::max)
+              >= ROUNDS_TO_ACT
+          && leader.mover.isAtRest(range)) {
         hotInRound.put(Interval.at(hot.position()), rounds);
         split |= split(range, hot.position());
         split |= split(range, hot.position() + 1);
@@ -112,14 +154,14 @@ final class Sharder {
         ranges.ownedBy(server.id()).stream()
             .filter(range -> leader.isSharders(range))
             .filter(range -> leader.loads.of(range) >= WORTH_MOVING * mean)
-            .sorted(Comparator.comparingDouble(leader.loads::of).reversed())
+            .sorted(Comparator.comparingDouble(leader.loads::steadyOf).reversed())
             .toList();
     int moved = 0;
     for (Range range : busiestFirst) {
       ServerRecord idlest =
           servers.stream()
               .filter(leader.leases::takesMoves)
-              .min(Comparator.comparingDouble(t -> t.load))
+              .min(Comparator.comparingDouble(t -> t.load + t.steadyLoad))
               .orElse(server);
       float load = leader.loads.of(range);
       double room = Math.min(server.load - mean, OVERLOADED * mean - idlest.load);
@@ -134,6 +176,7 @@ final class Sharder {
             .thenAccept(arrived -> server.relieved += arrived ? 1 : 0);
         server.load -= load;
         idlest.load += load;
+        idlest.steadyLoad += leader.loads.steadyOf(range);
         moved++;
       }
     }
