@@ -125,7 +125,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Copying a range while it moves](warm-hand-over.md) | Shipped |
 | [A hand-over costs what changed](hand-over-by-changes.md) | Shipped |
 | [The pace of a hand-over](pacing-a-hand-over.md) | Shipped |
-| [A sharder that settles](a-sharder-that-settles.md) | Not shipped |
+| [A sharder that settles](a-sharder-that-settles.md) | Shipped |
 | [No reserved token, and tokens that age only for tombstones](no-reserved-token.md) | Partly shipped |
 | [Which ranges get fresh tokens first](recovering-lost-guards.md) | Shipped |
 | [Zones](zones.md) | Shipped |
@@ -304,6 +304,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 |---|---|
 | [What broke between 12 and 129 machines](scaling-out.md) | Record |
 | [Six hundred clients and a hundred servers](six-hundred-clients.md) | Partly shipped |
+| [Three questions for many machines](three-questions-for-many-machines.md) | Shipped |
 | [A thousand servers](a-thousand-servers.md) | Record |
 | [Ten times the data, and what levels off](ten-times-the-data.md) | Record |
 | [Power loss, partitions and replacements on separate machines](faults-on-separate-machines.md) | Partly shipped |

@@ -1,6 +1,6 @@
 # A sharder that settles
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+The first sections describe the tree of 03daedd8, which was never released. [The port](#the-port) is in 0.4.0.
 
 Evidence: a seeded simulation of the real controller, one seed.
 
@@ -32,6 +32,22 @@ Moves counted in the window, with the least loaded server's true share of the me
 On real machines its own moves fell from about 300 a minute to about 40 ([a-fleet-that-fell-onto-storage.md](a-fleet-that-fell-onto-storage.md#the-other-results)).
 
 The cost is that a real shift of load is answered after 16 s, where it was 8.
+
+## The port
+
+Without these changes, 5fe57bb8 made 6,900 moves of its own in ten minutes [on 100 servers](three-questions-for-many-machines.md), beside the 5,400 that were asked for. It also split 500 ranges.
+Most of that needed no surge. In `catalog` a new key enters the top of the ranking twice a second, and every client fetches it before it is leased. `SettlingTest` now has that case.
+
+Moves with 30 servers, for seeds 1, 2 and 3:
+
+| | A steady load, 120 s | A drifting one, 300 s | Twenty surges of 6 s | 60 s beside a key at twice the mean | The busiest server after the drift, to the mean |
+|---|---|---|---|---|---|
+| 5fe57bb8 | 13; 0; 27 | 264; 282; 285 | 139; 200; 163 | 31; 49; 52 | 1.17; 1.26; 1.19 |
+| The changes above | 0; 0; 5 | 28; 27; 39 | 36; 0; 33 | 0; 0; 36 | 1.25; 1.24; 1.31 |
+| **With "underused" judged by the median** | 0; 6; 0 | 26; 15; 14 | 0; 20; 16 | 0; 0; 32 | 1.26; 1.30; 1.26 |
+
+The zeros of the first table were one lucky seed, so the test's limits are now those that all three meet. A surge raises the mean by a tenth, and ordinary servers then looked underused.
+We saw that in a trace, but the median's gain is within the spread of the seeds. The price of the calm is a busiest server about 6% higher.
 
 ## Considered, and not built
 
