@@ -21,6 +21,10 @@ What the other server finds is only a further candidate, since it may see anothe
 
 A pod's former address often drops packets, and a dial to it would take 5 s to fail. So a dial looks again every 250 ms until it is connected, and ends if the name leads elsewhere.
 
+## Result
+
+The script of the quick roll, with `create` added, once on each build: before, 768 of 1,993 reads failed, with 20.7 s between two answers. Now none of 2,021 fails, and the longest gap is 0.1 s.
+
 ## What is left
 
 If all servers move at once, nobody can be asked, and the client waits for its JVM. If another server of the same cluster takes over the old address, the dial succeeds and the client gets redirects until that link closes. The chart avoids both, as its cache servers go by their addresses.
