@@ -37,7 +37,7 @@ final class AdminAccess {
     CompletableFuture<AdminMessage> reply = carryOut.apply(request);
     if (!looks && caller.user() != null) {
       reply.thenAccept(outcome -> {
-        if (!(outcome instanceof AdminMessage.NotLeader)) {
+        if (!onlyPutsOff(outcome)) {
           Audit.act(caller.describe(), request, outcome);
         }
       });
@@ -46,5 +46,11 @@ final class AdminAccess {
         loop.schedule(
             MAX_REPLY_WAIT, () -> reply.complete(new NotYet("it has not finished", !looks)));
     return reply.whenComplete((_, _) -> timeout.cancel());
+  }
+
+  /** Nothing was done, and the caller asks again many times a second. */
+  private static boolean onlyPutsOff(AdminMessage outcome) {
+    return outcome instanceof AdminMessage.NotLeader
+        || (outcome instanceof NotYet notYet && !notYet.underWay());
   }
 }
