@@ -51,6 +51,7 @@ final class FakeCluster {
   final List<Heard> heard = new ArrayList<>();
   final Map<String, Refusal> refusing = new LinkedHashMap<>();
   long spacingNanos;
+  long loopDelayNanos;
   Duration refusalsTake = Duration.ZERO;
   Duration leaseTime = LEASE;
   boolean offersLeases;
@@ -72,7 +73,11 @@ final class FakeCluster {
   private long writingUntilNanos;
 
   FakeCluster() {
-    for (String name : List.of("a", "b", "c")) {
+    this(List.of("a", "b", "c"));
+  }
+
+  FakeCluster(List<String> names) {
+    for (String name : names) {
       servers.add(new CacheServer(servers.size() + 1, name, SimWorld.addressOf(name)));
       start(name);
     }
@@ -93,6 +98,12 @@ final class FakeCluster {
     lastVersion = 0;
     map = RangeMap.EMPTY;
     moveAllTo(owner);
+  }
+
+  private long trace() {
+    return Trace.withSpacing(
+        loopDelayNanos == 0 ? Trace.NONE : Trace.of(0, Trace.Wait.NOTHING, loopDelayNanos),
+        spacingNanos);
   }
 
   SimProcess process(String name) {
@@ -183,7 +194,7 @@ final class FakeCluster {
       } else if (message instanceof Request.ReadWithPages mixed) {
         answerAll(call, mixed);
       } else if (message instanceof Request.Read read) {
-        long trace = Trace.withSpacing(Trace.NONE, spacingNanos);
+        long trace = trace();
         // One reply a key, last key first: the client must put them in order.
         for (int i = read.asks().size() - 1; i >= 0; i--) {
           link.send(

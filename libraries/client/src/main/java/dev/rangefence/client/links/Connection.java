@@ -118,6 +118,11 @@ public final class Connection implements Receiver<CacheMessage> {
     return detector.isMute();
   }
 
+  /** Whether it is half way to silence. */
+  public boolean isSuspect() {
+    return detector.isSuspect();
+  }
+
   public boolean isSlow() {
     return detector.slowNanos() > 0;
   }
@@ -282,6 +287,9 @@ public final class Connection implements Receiver<CacheMessage> {
   public void onOpen() {
     state = State.OPEN;
     number = listener.numberOpening();
+    if (problem != null) {
+      window.startSlowly();
+    }
     problem = null;
     detector.restart();
     ping(); // For the time, which a write will need.
@@ -409,7 +417,10 @@ public final class Connection implements Receiver<CacheMessage> {
     if (reply instanceof Reply.Answers answers) {
       call.trace = answers.trace();
       call.queuedNanos = transits.queuedNanos(call.trace, call.sentNanos);
-      window.serverIsBehind(Trace.loopDelayNanos(call.trace));
+      window.countAnswers(answers.answers().size(), answers.simultaneous());
+      if (window.serverIsBehind(Trace.loopDelayNanos(call.trace))) {
+        listener.onFarBehind(this);
+      }
       if (answers.simultaneous()) {
         spacing.asked(Trace.spacingNanos(call.trace), call.fastestNanos);
       }
@@ -424,9 +435,11 @@ public final class Connection implements Receiver<CacheMessage> {
     } else if (reply instanceof Reply.Refused refused) {
       listener.onEpochSeen(this, refused.mapEpoch());
     }
+    int missedBefore = call.missedKeys();
     if (call.onReply(reply)) {
       sent.remove(callNumber);
     }
+    window.addMisses(call.missedKeys() - missedBefore);
     leases.watch(nowNanos);
     if (!isExpecting()) {
       listener.onAllAnswered();
@@ -451,6 +464,7 @@ public final class Connection implements Receiver<CacheMessage> {
         waitingReads.size(),
         waitingReads.isEmpty() ? 0 : waitingReads.stream().mapToInt(Call::keys).sum(),
         backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
+    window.recountMisses(sent.values(), clock.nanos());
     boolean expecting = isExpecting();
     detector.tick(expecting);
     if (detector.wantsProbe()) {
@@ -458,7 +472,7 @@ public final class Connection implements Receiver<CacheMessage> {
     }
     if (detector.isDead()) {
       close(Closure.lost("the server does not answer"));
-    } else if (detector.isOverdue() && problem == null) {
+    } else if (detector.isOverdue(listener.isPatient()) && problem == null) {
       if (!detector.mayBeTransferring()) {
         fallSilent();
       } else if (detector.fallMute()) {
@@ -483,6 +497,7 @@ public final class Connection implements Receiver<CacheMessage> {
   /** Does what a tick would do, for a connection that is not {@link #isExpecting}. */
   void stopTicking() {
     window.backlogIs(0, 0, 0);
+    window.recountMisses(List.of(), 0);
     detector.restart();
     ticking = false;
   }

@@ -28,4 +28,12 @@ public interface ConnectionListener {
 
   /** It needs {@link Connection#tick}, until that says otherwise. */
   void onBusy(Connection connection);
+
+  /** Its server says that its loop is far behind. */
+  default void onFarBehind(Connection connection) {}
+
+  /** Whether a server gets longer than usual before it counts as silent. */
+  default boolean isPatient() {
+    return false;
+  }
 }

@@ -1,6 +1,7 @@
 package dev.rangefence.client.links;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Queue;
 
 /**
@@ -19,10 +20,13 @@ import java.util.Queue;
  * </ul>
  *
  * <p>The keys that wait or are unanswered have a limit too, beyond which the window is
- * <em>full</em> and new reads are held back whole. The limit halves for each 20 ms by which the
- * server says that its loop is behind, or for which several requests have waited here. So all
- * clients get equal shares, and a fleet of any size adds little to the server's queue. A link that
- * is merely slow does not lower it.
+ * <em>full</em> and new reads are held back whole. The limit falls with the square of the time by
+ * which the server says that its loop is behind, or for which several requests have waited here. So
+ * all clients get equal shares. A steeper fall would cut a starved server's requests to a few keys
+ * each, when it can least afford the messages. A link that is merely slow does not lower the limit.
+ *
+ * <p>A miss costs a server many times what a hit does, and most of that after the first reply. So
+ * it counts until it is answered, and a delay lowers the limit further if many keys miss.
  */
 public final class ReadWindow {
   /**
@@ -50,9 +54,15 @@ public final class ReadWindow {
 
   private static final int MIN_OPEN_KEYS = 8;
   private static final int MAX_OPEN_KEYS = 1 << 16;
-  private static final long HALVING_NANOS = 20_000_000;
+  private static final long FREE_DELAY_NANOS = 12_000_000;
 
   private static final long QUEUE_NANOS = 100_000_000;
+
+  private static final int HITS_PER_MISS = 16;
+  private static final int KEYS_REMEMBERED = 32;
+
+  /** An older miss waits for storage and not for its server, and must hold up no hits. */
+  private static final long STUCK_NANOS = 1_000_000_000;
 
   private record Read(long call, int keys, long sentNanos) {}
 
@@ -63,6 +73,8 @@ public final class ReadWindow {
   private int meanAnswerBytes;
   private int waitingKeys;
   private int unansweredKeys;
+  private int missedKeys;
+  private double missShare;
   private int maxOpenKeys = MAX_OPEN_KEYS;
 
   /** How many keys make a request full, going by the sizes of recent answers. */
@@ -102,12 +114,32 @@ public final class ReadWindow {
       boolean inUse = 2 * unanswered.size() >= maxUnanswered;
       usualWaitNanos += (nowNanos - unanswered.element().sentNanos - usualWaitNanos) >> 4;
       unansweredKeys -= unanswered.element().keys;
-      maxOpenKeys = Math.min(MAX_OPEN_KEYS, maxOpenKeys + unanswered.element().keys);
       if (isLate(unanswered.remove(), nowNanos)) {
         maxUnanswered = Math.max(MIN_UNANSWERED, maxUnanswered - 1);
       } else if (inUse) {
         maxUnanswered = Math.min(MAX_UNANSWERED, maxUnanswered + 1);
       }
+    }
+  }
+
+  /** Takes the keys of one reply, which are all hits or none. */
+  void countAnswers(int keys, boolean hits) {
+    missShare += ((hits ? 0 : 1) - missShare) * keys / (keys + KEYS_REMEMBERED);
+    maxOpenKeys = Math.min(MAX_OPEN_KEYS, maxOpenKeys + keys);
+  }
+
+  void addMisses(int keys) {
+    missedKeys = Math.max(0, missedKeys + keys);
+  }
+
+  /** Forgets the misses that are stuck, or whose calls have been dropped. */
+  void recountMisses(Collection<Call> sent, long nowNanos) {
+    if (missedKeys > 0) {
+      missedKeys =
+          sent.stream()
+              .filter(call -> nowNanos - call.sentNanos < STUCK_NANOS)
+              .mapToInt(Call::missedKeys)
+              .sum();
     }
   }
 
@@ -142,15 +174,25 @@ public final class ReadWindow {
     delayIs(requests > MIN_UNANSWERED ? nanos : 0);
   }
 
-  /** A server that says it is so far behind must not be taken for silent after a shorter wait. */
-  void serverIsBehind(long nanos) {
+  /**
+   * A server that says it is so far behind must not be taken for silent after a shorter wait.
+   * Returns whether that shows a shortage of CPU.
+   */
+  boolean serverIsBehind(long nanos) {
     usualWaitNanos = Math.max(usualWaitNanos, nanos);
     delayIs(nanos);
+    return nanos >= SLOW_NANOS;
+  }
+
+  /** The server is back from an outage, and all of its clients have a backlog. */
+  public void startSlowly() {
+    maxOpenKeys = MIN_OPEN_KEYS;
   }
 
   private void delayIs(long nanos) {
     if (nanos > 0) {
-      double fitting = MAX_OPEN_KEYS * StrictMath.pow(0.5, (double) nanos / HALVING_NANOS);
+      double share = (double) FREE_DELAY_NANOS / nanos;
+      double fitting = MAX_OPEN_KEYS * share * share / (1 + missShare * (HITS_PER_MISS - 1));
       maxOpenKeys = Math.min(maxOpenKeys, Math.max(MIN_OPEN_KEYS, (int) fitting));
     }
   }
@@ -162,7 +204,7 @@ public final class ReadWindow {
   }
 
   public boolean isFull() {
-    return waitingKeys + unansweredKeys >= maxOpenKeys;
+    return waitingKeys + unansweredKeys + missedKeys >= maxOpenKeys;
   }
 
   public void answered(int valueBytes) {
