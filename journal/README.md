@@ -99,6 +99,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 |---|---|
 | [Misses that collapsed storage](misses-that-collapsed-storage.md) | Shipped |
 | [Admitting whole reads](admitting-whole-reads.md) | Shipped |
+| [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
 | [Turns for writers](turns-for-writers.md) | Shipped |
 | [Where a backlog of reads should stand](a-window-for-reads.md) | Shipped |
 | [A starved machine should cost time, not reads](a-starved-machine.md) | Partly outdated |

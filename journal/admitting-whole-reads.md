@@ -1,5 +1,7 @@
 # Admitting whole reads
 
+**Partly outdated:** [a later entry](what-a-backup-read-costs.md) changes the window's curve and finds the causes of the stall's long tail. The guess about PostgreSQL [was wrong](turns-for-writers.md#a-window-that-follows-the-delay).
+
 Evidence: `bin/simulate overloads`, which is seeded, `OverloadTrialTest` and `AdmissionTest`; and the rig of [real processes](misses-that-collapsed-storage.md), with each of nine cache servers held to a tenth of a core.
 
 ## The problem

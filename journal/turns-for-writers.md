@@ -44,3 +44,40 @@ With 16 cores, `verify surplus` committed 99% of its capacity at four times that
 
 - A window never falls below 32 KiB, so storage's queue still grows with the fleet. That is why the light writer misses 250 ms where storage is very slow.
 - A client lets a write wait for half of its timeout, so the flooders' own backlog lasts 5 s beyond the flood, and longer while they go on writing.
+
+## A window that follows the delay
+
+This replaces the aim of 60 ms and the floor of 32 KiB above, and the two points that were left.
+
+We first measured what a queue buys. One cluster had its three storage nodes on one core and 25,000 writes a second offered, and we changed the window's rule every 12 s.
+
+| Window | The flood's commits a second | Light writer's p99, ms |
+|---|---|---|
+| At least 512 KiB | 6,259; 6,369 | 2,474; 2,490 |
+| At least 128 KiB | 6,727; 9,272 | 1,106; 643 |
+| At least 32 KiB, as before | 5,612; 5,324 | 848; 541 |
+| No floor, halved for each 20 ms | 4,770; 5,149 | 522; 705 |
+| No floor, halved for each 12 ms | 5,699; 5,972; 6,482 | 420; 449; 410 |
+
+So we had guessed wrong: seconds of queue buy next to nothing, and goodput varies more from one spell to the next than with the window. Only 128 KiB may gain something, at twice the light writer's time.
+
+The simulation then gave the rest, with nine servers and one seed:
+
+| Step | Light writer's p99 from second 3, ms |
+|---|---|
+| Before | 1,113 |
+| No floor, and a first window of 32 KiB in place of 512 | 913 |
+| Halved for each 12 ms. Cuts and gains in proportion had never made servers' shares equal | 1,085 |
+| The same on [fair simulated links](what-a-backup-read-costs.md#what-failed) | 349 |
+| For each 10 ms, and a writer may exceed the window by as many times as it is lighter than the heaviest that waits | 168 |
+| Room for 32 writes until one has waited in vain, as shipped | 293, and 127 with three servers |
+
+The last step costs the target with nine servers, and we kept it all the same. A delay need not be the writes' doing.
+On PostgreSQL, a flood of large misses filled the link that commits share, and 32 KiB held two writes of 20 KB. That, and not the first window of reads as we had guessed, was why a light writer waited 5 s.
+Counting large reads for more, alone, left its p99 at 4.8 s. With room for 32 writes it was 0.68 s, and none was refused.
+For the same reason, a delay that lasts for 2 s at the smallest window becomes the base.
+
+**The flooders' backlog.** A line of 5 s takes 10 s to clear at half load. Once a write has waited in vain and the line still grows, writes now wait 2 s. The backlog was gone 5 s after the flood in the simulation, and 8 s after it on the rig.
+A burst does not count, since its line only shrinks.
+
+**`SendWindow` stays.** `WriteGate` bounds a server's memory, and `WriteWindow` storage's queue. But a write in doubt leaves that window while its bytes are still in a connection's buffers. Each simpler rule for those that we sketched was as long as the class.

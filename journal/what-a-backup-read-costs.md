@@ -1,0 +1,55 @@
+# What a backup's read costs a starved cluster
+
+Evidence: `StallTest`, `bin/simulate overloads`, and the rig of [real processes](misses-that-collapsed-storage.md).
+We adapted that rig to pin its nodes to cores, where it had used CPU quotas. For the stall, nine cache servers share one core, and 60 clients offer 5,000 queries of ten keys a second.
+For the kill, the six survivors share one core under 8,300 queries a second, and the three victims have another. Ranges move 500 times a minute throughout.
+
+## The problem
+
+After [reads were admitted whole](admitting-whole-reads.md), starved servers still failed most reads for 25 s after a stall. They answered 4 to 14% after a kill, where the simulation answered 67%.
+
+We had taken the rig's load for most of what its servers can do. It is a fifth: once they are warm, the same nine answer 25,000 queries a second, in larger requests.
+What they lack is time for anything but hits. The compiler takes 25 to 30% of the core, the lease's thread 13%, and the thread that accepts links 15% after a stall. That leaves the loops about 30%.
+In cold code they then manage 1,700 to 3,000 backup reads a second. So 2% of the keys at backups cost about as much as all the hits.
+
+The simulation prices a miss at about one hit, has no compiler, and never takes a loop off its core. So it cannot show the first cause below. It did show the second, as 7 s of failures, which its target allowed.
+
+1. **Lateness sent reads to backups.** Each client may hedge 256 keys in vain at once and one in 200 after that, and a starved server is often silent for long enough. Merely confining the servers to their core failed most reads for 6 to 10 s, in three runs of four, with no fault at all.
+2. **Only new reads passed admission.** A key that had lost its server went on at once, so five seconds of backlog went to the first server that was back, as backup reads.
+3. **The window let a miss go at its receipt,** before the server had done the work.
+4. **Servers read storage for readers whose links had closed.**
+5. **A slow server was emptied.** It reported its own links as slow. That is excused while most servers shed, but since clients hold reads back, an overloaded server sheds nothing.
+6. **Waiting keys cost the client two cores.** Each looked for a route ten times a second. We suspect that this is also why reads have failed seconds after their timeouts, but have no trace of those runs.
+
+## What each change gained
+
+Each row adds to those above it, and is one run on a machine whose other cores were busy. Runs of one build differ by several seconds, so only the first three rows differ beyond doubt.
+The kill came after the stall, on the same cluster, except in the second row. Queries count in the second in which they end.
+
+| Build | Last failed query after the stall, s | Answered in the 24 s after it | Backup reads a second when calm | Kill: answered in seconds 2 to 12 |
+|---|---|---|---|---|
+| Before | Over 24 | 12% | 600 to 3,100 | 74% |
+| Causes 2, 5 and 6, and a gentler window | 10, and again from 22 | 48% | 340 to 2,100 | 52% |
+| Patience while most servers are behind (1) | 10 | 65% | 20 to 50, and up to 960 at times | 57% |
+| Misses count in the window (3) | 17 | 40% | The same | 44% |
+| Closed links' readers are dropped (4), as shipped | 11 | 65% | The same | 58% |
+| The same without (3) | 12 | 61% | The same | 47% |
+| As shipped, with links kept through the stall | 15 | 48% | The same | 40% |
+
+So the kill gained nothing that we can show. The 74% came after 24 s in which the collapse had compiled the code for misses, which the later builds spare themselves.
+Filling 20,000 lost keys at 3,000 a second takes seven of the twelve seconds, whatever the order of work.
+
+## The choices
+
+| Question | Options | Why |
+|---|---|---|
+| When is a late owner waited for? | After false alarms; when a few servers are slow; or **when most say that they are behind** | A large fleet always has a few slow servers, and a client's own pause makes false alarms. The price is 2 s in place of 250 ms for an owner that is really paused. A killed one closes its links, and is not waited for |
+| How steeply does the window fall? | By half for each 20 ms; or **with the square of the delay** | One turn of 300 ms cut every link to 8 keys, and small requests cost a starved server most. At 25,000 queries a second the p99 was 3,490 ms, against 289 ms with a floor of a few hundred keys |
+| From what delay? | 8, **12** or 16 ms | The simulated kill answered 51, 64 and 61%, and the last still failed some from second 15. Long turns are slow for misses |
+| How many of the loop's turns are not storage's delay? | Two; or **four** | With two and the gentler window, the simulated servers shed 700 keys a second beside an idle storage, and answered 31% |
+
+## What failed
+
+- **Keeping links through a stall of all servers,** by replacing only one at a time. It should have saved the handshakes. But a new link starts slowly and its old readers are dropped, and an old link does neither.
+- **A slow start after every silence.** The small window then turned hedging off at the next stall, and `SecondReadsTest` failed.
+- **The simulated links were unfair.** Each message queued a turn for its link, and a turn read all that had arrived. So the busiest link passed the others, which a selector does not allow. A link now has one turn at a time wherever work has a price.
