@@ -122,7 +122,10 @@ public final class CacheNode implements RunningNode {
         leaseLoop.every(
             HEAP_REVIEW,
             () -> {
-              long needed = settings.heapBytes(cache().shared().entries().heapBytes());
+              long needed =
+                  settings.heapBytes(
+                      cache().shared().entries().heapBytes()
+                          + cache().shared().ownership().heapBytes());
               if (Math.abs(needed - told[0]) > told[0] / 16) {
                 told[0] = needed;
                 listener.accept(needed);

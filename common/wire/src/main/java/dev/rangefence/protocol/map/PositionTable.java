@@ -45,6 +45,9 @@ public final class PositionTable<V> {
     long first = window.first();
     V current = get(first);
     for (int b = bucketOf(first); b <= bucketOf(window.last()); b++) {
+      if (Objects.equals(buckets[b], current)) {
+        continue;
+      }
       Bucket bucket = Bucket.unpack(buckets[b]);
       for (int slot = 0; slot < bucket.values.length; slot++) {
         long start = slot == 0 ? startOf(b) : bucket.cuts[slot - 1];
@@ -68,6 +71,19 @@ public final class PositionTable<V> {
     List<V> values = new ArrayList<>();
     forEach(window, (run, value) -> values.add(value));
     return values;
+  }
+
+  /** The number of runs with a value, which may be too low by up to 1,024. */
+  public int roughSize() {
+    int size = 0;
+    for (Object packed : buckets) {
+      if (packed instanceof Bucket bucket) {
+        for (int slot = 1; slot < bucket.values.length; slot++) {
+          size += bucket.values[slot] == null ? 0 : 1;
+        }
+      }
+    }
+    return size;
   }
 
   /** Returns a table in which {@code interval} has {@code value}, or is a gap if that is null. */

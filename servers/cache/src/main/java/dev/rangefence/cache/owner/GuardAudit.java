@@ -24,6 +24,9 @@ final class GuardAudit {
   private static final int RANGES_PER_PASS = 4096;
   private static final int SINGLE_QUESTIONS_AT_ONCE = 64;
 
+  /** A pass lists the ranges of only as many of these as it needs. */
+  private static final List<Interval> PARTS = Interval.ALL.divide(16);
+
   private final Store store;
   private final Supplier<HolderId> holder;
   private final Holdings holdings;
@@ -78,9 +81,12 @@ final class GuardAudit {
   }
 
   private void beginPass() {
+    Interval rest = new Interval(nextPosition, Long.MAX_VALUE);
     List<Interval> some =
-        holdings
-            .guardedIn(new Interval(nextPosition, Long.MAX_VALUE))
+        PARTS.stream()
+            .flatMap(part -> Stream.ofNullable(part.intersection(rest)))
+            .flatMap(holdings::guardedIn)
+            .distinct()
             .limit(RANGES_PER_PASS)
             .map(range -> range.claim.interval())
             .toList();

@@ -181,6 +181,10 @@ final class Holdings implements GuardInstaller.Listener {
         .filter(range -> range.wasGuarded && range.stage == Stage.HELD);
   }
 
+  int roughCount() {
+    return ranges.roughSize();
+  }
+
   boolean isHeld(HeldRange range) {
     return range.stage == Stage.HELD && range.equals(find(range.claim));
   }

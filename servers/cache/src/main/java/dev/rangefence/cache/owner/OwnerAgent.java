@@ -45,6 +45,8 @@ public final class OwnerAgent implements Ownership {
   /** One slice is looked at each second, so that ranges do not all hold their writes at once. */
   private static final List<Interval> TOKEN_SWEEP = Interval.ALL.divide(300);
 
+  private static final long HEAP_BYTES_PER_RANGE = 2048;
+
   private final Loop loop;
   private final MapHistory maps = new MapHistory();
   private final MapRelay relay;
@@ -190,13 +192,18 @@ public final class OwnerAgent implements Ownership {
 
   @Override
   public long unbrokenTenureIdAt(long position) {
-    long id = tenures.servingWholeSlice(position);
+    long id = tenures.servingIdAt(position);
     return id != 0 ? id : Ownership.super.unbrokenTenureIdAt(position);
   }
 
   @Override
+  public long heapBytes() {
+    return HEAP_BYTES_PER_RANGE * holdings.roughCount();
+  }
+
+  @Override
   public boolean isServing(long position) {
-    return tenures.servingWholeSlice(position) != 0 || Ownership.super.isServing(position);
+    return tenures.servingIdAt(position) != 0 || Ownership.super.isServing(position);
   }
 
   @Override

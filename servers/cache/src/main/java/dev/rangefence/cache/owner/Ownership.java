@@ -60,6 +60,11 @@ public interface Ownership extends AutoCloseable {
    */
   long lastVersion(long position);
 
+  /** About how much heap its ranges take, with their tenures and empty key sets. */
+  default long heapBytes() {
+    return 0;
+  }
+
   /** Runs a short task on a thread that serves no reads, if the server has one. */
   default void runAside(Runnable task) {
     task.run();

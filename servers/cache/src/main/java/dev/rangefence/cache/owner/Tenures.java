@@ -1,13 +1,11 @@
 package dev.rangefence.cache.owner;
 
-import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.protocol.map.PositionTable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,33 +23,17 @@ final class Tenures {
   private @Nullable List<Interval> unbroken;
 
   /**
-   * Set after a slice's positions have begun to serve, and cleared before any stops or is
-   * suspended.
+   * Positions enter after they have begun to serve, and leave before they stop or are suspended.
    */
-  private final AtomicLongArray servingBySlice = new AtomicLongArray(Slices.COUNT);
+  private final ServingRuns serving = new ServingRuns();
 
-  /**
-   * The id of the tenure that serves all of the position's slice, or 0 if {@link #at} must be
-   * asked. Nearly every hit gets its answer here, without waiting for a tenure to come from memory.
-   */
-  long servingWholeSlice(long position) {
-    return servingBySlice.get(Slices.of(position));
+  /** The id of the tenure that serves the position, or 0 if {@link #at} must be asked. */
+  long servingIdAt(long position) {
+    return serving.idAt(position);
   }
 
   private void noteServing(Interval part, HeldTenure tenure) {
-    for (Interval serving : tenure.servingIn(part)) {
-      for (int slice = Slices.of(serving.first()); slice <= Slices.of(serving.last()); slice++) {
-        if (serving.contains(Slices.bounds(slice))) {
-          servingBySlice.set(slice, tenure.id());
-        }
-      }
-    }
-  }
-
-  private void forgetServing(Interval interval) {
-    for (int slice = Slices.of(interval.first()); slice <= Slices.of(interval.last()); slice++) {
-      servingBySlice.set(slice, 0);
-    }
+    tenure.servingIn(part).forEach(run -> serving.put(run, tenure.id()));
   }
 
   @Nullable Tenure at(long position) {
@@ -77,7 +59,7 @@ final class Tenures {
   }
 
   void advance(Interval interval, Phase from, Phase to) {
-    forgetServing(interval);
+    serving.remove(interval);
     table.forEach(interval, (part, tenure) -> tenure.advance(part, from, to));
   }
 
@@ -85,7 +67,7 @@ final class Tenures {
   List<Interval> suspend(Interval interval) {
     List<Interval> news = new ArrayList<>();
     for (Interval gap : suspended.gaps(interval)) {
-      forgetServing(gap);
+      serving.remove(gap);
       table.forEach(
           gap,
           (part, tenure) -> {
@@ -150,7 +132,7 @@ final class Tenures {
     if (table.values(interval).isEmpty()) {
       return false;
     }
-    forgetServing(interval);
+    serving.remove(interval);
     table.forEach(interval, (part, tenure) -> tenure.end(part));
     table = table.with(interval, null);
     suspended.remove(interval);

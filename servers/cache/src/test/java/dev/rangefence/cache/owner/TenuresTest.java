@@ -20,7 +20,7 @@ class TenuresTest {
           .toList();
 
   @Test
-  void aSliceNamesOnlyATenureThatServesAllOfIt() {
+  void theQuickLookupNamesATenureExactlyWhereItServes() {
     Random random = new Random(1);
     Tenures tenures = new Tenures();
     int named = 0;
@@ -28,20 +28,22 @@ class TenuresTest {
       long one = POSITIONS.get(random.nextInt(POSITIONS.size()));
       long other = POSITIONS.get(random.nextInt(POSITIONS.size()));
       Interval interval = new Interval(Math.min(one, other), Math.max(one, other));
-      switch (random.nextInt(4)) {
+      switch (random.nextInt(6)) {
         case 0 -> tenures.begin(interval, 1, () -> 1);
         case 1 -> tenures.guarded(interval, 0);
         case 2 -> tenures.advance(interval, Phase.SERVING, Phase.RELEASING);
+        case 3 -> tenures.suspend(interval);
+        case 4 -> tenures.resume(interval);
         default -> tenures.end(interval);
       }
       for (long position : POSITIONS) {
-        long id = tenures.servingWholeSlice(position);
-        if (id != 0) {
-          named++;
-          assertThat(tenures.at(position))
-              .returns(id, Tenure::id)
-              .returns(Phase.SERVING, tenure -> tenure.phaseAt(position));
-        }
+        Tenure tenure = tenures.at(position);
+        boolean serves =
+            tenure != null
+                && tenure.phaseAt(position) == Phase.SERVING
+                && !tenure.isSuspended(position);
+        named += serves ? 1 : 0;
+        assertThat(tenures.servingIdAt(position)).isEqualTo(serves ? tenure.id() : 0);
       }
     }
     assertThat(named).isGreaterThan(100);
