@@ -26,6 +26,7 @@ public sealed interface Request extends CacheMessage {
    * @param takesLeases whether the client would use a lease that it has not asked for (R5)
    * @param timeoutMillis for how long the client will wait for some key of it, or {@link
    *     #NO_TIMEOUT}. It only saves work, so it may start afresh when the request arrives
+   * @param warrantyNanos for how long the client would like its hits to stay as they are (S8)
    */
   @Tag(1)
   record Read(
@@ -34,7 +35,8 @@ public sealed interface Request extends CacheMessage {
       boolean smallOnly,
       boolean takesLeases,
       AskBatch asks,
-      int timeoutMillis)
+      int timeoutMillis,
+      int warrantyNanos)
       implements Request {
     public static final int LARGE_BYTES = 1 << 20;
 
@@ -55,6 +57,7 @@ public sealed interface Request extends CacheMessage {
               if (read.timeoutMillis != NO_TIMEOUT) {
                 out.writeByte(TIMEOUT_FIELD).writeByte(Integer.BYTES).writeInt(read.timeoutMillis);
               }
+              WarrantyField.write(read.warrantyNanos, out);
             },
             in ->
                 new Read(
@@ -65,15 +68,22 @@ public sealed interface Request extends CacheMessage {
                     AskBatch.CODEC.read(in),
                     OpenEndedCodec.enterField(TIMEOUT_FIELD, Integer.BYTES, in)
                         ? in.readInt()
-                        : NO_TIMEOUT));
+                        : NO_TIMEOUT,
+                    WarrantyField.read(in)));
 
     /** A read that takes values of any size, and no lease unasked, and has no timeout. */
     public Read(long mapEpoch, boolean backup, AskBatch asks) {
-      this(mapEpoch, backup, false, false, asks, NO_TIMEOUT);
+      this(mapEpoch, backup, false, false, asks, NO_TIMEOUT, 0);
+    }
+
+    /** Whether its keys also wait at their owner, which is only slow. */
+    public boolean isHedge() {
+      return backup && smallOnly;
     }
 
     public Read withAsks(AskBatch others) {
-      return new Read(mapEpoch, backup, smallOnly, takesLeases, others, timeoutMillis);
+      return new Read(
+          mapEpoch, backup, smallOnly, takesLeases, others, timeoutMillis, warrantyNanos);
     }
   }
 

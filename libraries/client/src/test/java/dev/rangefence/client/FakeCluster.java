@@ -205,7 +205,8 @@ final class FakeCluster {
                   spacingNanos > 0,
                   trace,
                   answer(read, i),
-                  recalls));
+                  recalls,
+                  0));
         }
       } else if (message instanceof Request.Reserve) {
         link.send(call, pong());
@@ -234,7 +235,8 @@ final class FakeCluster {
             pages.containsKey(i) ? answer(mixed, pages.get(i)) : answer(mixed.read(), i);
         link.send(
             call,
-            new Reply.Answers(map.epoch(), leaseTime.toNanos(), false, Trace.NONE, one, recalls));
+            new Reply.Answers(
+                map.epoch(), leaseTime.toNanos(), false, Trace.NONE, one, recalls, 0));
       }
     }
 

@@ -70,7 +70,7 @@ public final class Cache {
             new Entries(settings.memoryBytes(), settings.indexBytes(), loops),
             new KeySets(),
             new Transfers(),
-            new ReadLeases(settings.leaseTableBytes()),
+            new ReadLeases(settings.leaseTableBytes(), firstLoop),
             new WritePauses(),
             firstLoop.clock(),
             new Counters(),

@@ -52,6 +52,9 @@ final class RawClient implements Receiver<CacheMessage> {
   private boolean retrying;
   int sharedValues;
   boolean takesLeases;
+  boolean smallOnly;
+  int warrantyNanos;
+  Duration lastWarranty = Duration.ZERO;
   int timeoutMillis = Request.Read.NO_TIMEOUT;
   boolean acknowledges = true;
   private final Clock serverClock;
@@ -131,10 +134,13 @@ final class RawClient implements Receiver<CacheMessage> {
       batch.markRetried();
     }
     send(
-        wrap.apply(new Request.Read(mapEpoch, backup, false, takesLeases, batch, timeoutMillis)),
+        wrap.apply(
+            new Request.Read(
+                mapEpoch, backup, smallOnly, takesLeases, batch, timeoutMillis, warrantyNanos)),
         reply -> {
           Reply.Answers frame = (Reply.Answers) reply;
           lastLeaseNanos = frame.leaseNanos();
+          lastWarranty = Duration.ofNanos(frame.warrantyNanos());
           for (int row = 0; row < frame.answers().size(); row++) {
             if (!answers.get(frame.answers().index(row)).complete(answerOf(frame, row))) {
               throw new AssertionError("a key was answered twice");

@@ -63,6 +63,22 @@ class FanOutTest {
     }
   }
 
+  /** Recalling all 300 would take this owner a sixth of its time, in stalls of 27 ms (R9). */
+  @Test
+  void aCrowdIsNotRecalledForEachWriteOfAKeyThatKeepsChanging() throws IOException {
+    Shape shape = new Shape(300, 2, 1000, 10, 1, 22_000, ofDays(1));
+    try (Fleet fleet = new Fleet(shape, 1)) {
+      fleet.runFor(ofSeconds(4));
+      fleet.turnToOneKey(38);
+      fleet.keepWritingThatKey(ofMillis(166));
+
+      Figures figures = fleet.runFor(ofSeconds(2));
+
+      assertThat(figures.p99Millis()).isLessThan(25);
+      assertThat(figures.writeP99Millis()).isLessThan(130);
+    }
+  }
+
   /** Unleased, the key is over three times what its owner can answer. */
   @Test
   void anOwnerThatNeedsItsLeasesGetsThemBackAfterAStall() throws IOException {
@@ -77,6 +93,26 @@ class FanOutTest {
 
       assertThat(figures.localShare()).isGreaterThan(0.7);
       assertThat(figures.p99Millis()).isLessThan(300);
+    }
+  }
+
+  /**
+   * The servers are 70% busy. Hedged reads alone would keep the queue up for good, and so would the
+   * further rounds of the queries whose keys change while they wait.
+   */
+  @Test
+  void theQueueAfterAStallDrainsThoughKeysKeepChanging() throws IOException {
+    Shape shape = new Shape(300, 2, 1000, 0, 1, MESSAGES_PER_SECOND, ofDays(1));
+    try (Fleet fleet = new Fleet(shape, 1)) {
+      fleet.runFor(ofSeconds(2));
+      fleet.readRewrittenKeys(16, 400);
+      fleet.runFor(ofSeconds(1));
+      fleet.stallOwnerOfThatKey(ofMillis(50));
+
+      Figures figures = fleet.runFor(ofSeconds(1));
+
+      assertThat(figures.p50Millis()).isLessThan(10);
+      assertThat(figures.p99Millis()).isLessThan(150);
     }
   }
 

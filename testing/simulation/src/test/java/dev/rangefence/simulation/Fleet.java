@@ -172,6 +172,25 @@ final class Fleet implements AutoCloseable {
     world.after(pause.toNanos(), () -> keepWritingThatKey(pause));
   }
 
+  /**
+   * From now on each client also reads, so often, six cold keys and two of 50 that keep changing.
+   */
+  void readRewrittenKeys(int queriesPerSecond, int writesPerSecond) {
+    atRandom(
+        writesPerSecond, () -> time(any(clients).putAsync(rewrittenKey(), VALUE), writeMillis));
+    atRandom(
+        (double) shape.clients() * queriesPerSecond,
+        () -> {
+          List<Key> keys = new ArrayList<>(List.of(rewrittenKey(), rewrittenKey()));
+          random.longs(KEYS_PER_QUERY - 2L).forEach(number -> keys.add(key(number)));
+          time(any(clients).getAllAsync(keys), queryMillis);
+        });
+  }
+
+  private Key rewrittenKey() {
+    return Key.of("rewritten" + random.nextInt(50));
+  }
+
   void stallOwnerOfThatKey(Duration time) {
     SimProcess owner =
         cluster.caches.stream()

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Query<T> extends AdmittedRead<T> {
   private static final boolean[] NO_SLOTS = {};
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final Reads reads;
   private final ReadSet set;
@@ -53,6 +54,10 @@ public final class Query<T> extends AdmittedRead<T> {
 
   private long startNanos;
   private long firstRoundNanos;
+  private long roundStartNanos;
+
+  /** The latest {@code from} of a server's answer in this round, less the query's start. */
+  private long latestFrom = LONG_AGO;
 
   /** Once the query is slow: why, and how long it had taken at the end of its last round. */
   private @Nullable Delay delay;
@@ -203,9 +208,10 @@ public final class Query<T> extends AdmittedRead<T> {
    * Takes an answer that it {@link #needs}. Once the frame that it came in has been gone through,
    * the caller must call {@link #outliveFrame}.
    */
-  void answer(int slot, long version, Payload value, long fromNanos, Call call, long group) {
+  void answer(int slot, long version, Payload value, long fromNanos, KeysCall call, long group) {
     int heldBytes = set.value(slot).length();
-    record(slot, version, value, fromNanos, call.sentNanos, group);
+    latestFrom = Math.max(latestFrom, fromNanos - startNanos);
+    record(slot, version, value, fromNanos, call.trueUntilNanos(), group);
     answered(slot, (long) set.value(slot).length() - heldBytes, call);
   }
 
@@ -263,8 +269,20 @@ public final class Query<T> extends AdmittedRead<T> {
       if (SlowQueries.isSlow(startNanos, call)) {
         blame(call);
       }
+      noteRound(call.repliedNanos);
       endRound(call.repliedNanos, call.repliedMillis);
     }
+  }
+
+  private void noteRound(long endNanos) {
+    if (needsAges()) {
+      reads
+          .scratch()
+          .warranty
+          .noteRound(round == 1 ? startNanos : roundStartNanos, endNanos, startNanos + latestFrom);
+    }
+    roundStartNanos = endNanos;
+    latestFrom = LONG_AGO;
   }
 
   private void blame(Call last) {

@@ -252,6 +252,9 @@ public final class Reads {
       toHelpers.put(helper, call);
     }
     call.add(query, slot, key, 0);
+    if (owner.isMute()) {
+      call.insistOnLastKey();
+    }
   }
 
   /** Makes the next attempt after a refusal, unless none can help. */

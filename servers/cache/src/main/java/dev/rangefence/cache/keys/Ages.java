@@ -9,7 +9,11 @@ public final class Ages {
 
   /** The age of what has been true since {@code sinceNanos}, less the drift margin. */
   public static long of(long nowNanos, long sinceNanos) {
-    long ageNanos = Math.max(0, nowNanos - sinceNanos);
-    return ageNanos - ageNanos / DRIFT_MARGIN_DIVISOR;
+    return lessDrift(nowNanos - sinceNanos);
+  }
+
+  /** How long so many of this clock's nanoseconds last at least, on any other. */
+  public static long lessDrift(long nanos) {
+    return Math.max(0, nanos - nanos / DRIFT_MARGIN_DIVISOR);
   }
 }

@@ -49,6 +49,7 @@ public final class Shards {
   private final ReadWindows windows;
   private final AtomicInteger waitingReaders = new AtomicInteger();
   private final AnswerFilter leaving = new Leaving();
+  private final HedgeBudget hedges;
   private final MemoryBudget lateValues = MemoryBudget.partOfHeap(16);
   private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(32);
   private final Map<Integer, WriteWindow> writeWindows = new ConcurrentHashMap<>();
@@ -57,6 +58,7 @@ public final class Shards {
 
   public Shards(
       Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
+    this.hedges = new HedgeBudget(loops.size(), shared.clock().nanos());
     this.shared = shared;
     this.windows = new ReadWindows(shared.clock());
     ListingMemory listingMemory = new ListingMemory(listingBytes);
@@ -359,5 +361,9 @@ public final class Shards {
 
   private int numberOf(long position) {
     return shared.entries().partitionOf(position);
+  }
+
+  public HedgeBudget hedges() {
+    return hedges;
   }
 }

@@ -11,6 +11,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.AnswerBatch;
@@ -46,6 +47,7 @@ final class ReadCall {
   private static final int OVERHEAD_BYTES_PER_KEY = 64;
   private static final int SAMPLE_ONE_IN = 64;
   private static final int FEW_KEYS = 4;
+  private static final long[] NO_WARRANTIES = {};
 
   /** How many misses may be out once their values have begun to arrive faster than they leave. */
   private static final int MISSES_WHEN_SLOW = 2;
@@ -79,6 +81,9 @@ final class ReadCall {
   private boolean timed;
   private long startNanos;
   private long heldBytes;
+
+  /** The warranty that the frame in hand gives in place of a lease (R9). */
+  private long fixedTermNanos;
 
   ReadCall(ClientSession session, long call, Request.Read request, AskedPages pages) {
     this.pages = pages;
@@ -119,7 +124,7 @@ final class ReadCall {
     }
     if (refusals.size() > 0) {
       session.permission().noteDenial(request);
-      send(refusals, false, 0, promptTrace());
+      send(refusals, 0, promptTrace());
     }
   }
 
@@ -134,7 +139,7 @@ final class ReadCall {
 
   /** The client takes a read with no reply for a queue at the server, and holds others back. */
   private void sendReceipt() {
-    send(new AnswerBatch(0), false, 0, promptTrace());
+    send(new AnswerBatch(0), 0, promptTrace());
   }
 
   private void advance() {
@@ -191,6 +196,8 @@ final class ReadCall {
     BitSet misses = new BitSet();
     int missCount = 0;
     long instantNanos = shared.clock().nanos();
+    long[] warrantyEnds = grantWarranties(keys, instantNanos);
+    fixedTermNanos = 0;
     try (Hits hits = shared.hits()) {
       int bytes = 0;
       int index = toLookUp.nextSetBit(0);
@@ -207,7 +214,7 @@ final class ReadCall {
           long version = entry.versionValue();
           long ageNanos = Ages.of(instantNanos, sinceNanos);
           boolean leased =
-              isToLease(keys, index, ageNanos) && grantLease(keys, index, version, hits);
+              isToLease(keys, index, ageNanos) && lease(keys, index, version, ageNanos, hits);
           if (version == Version.ABSENT.value()) {
             answers.absent(index, leased, ageNanos, hits.absence(keys, index, sinceNanos));
           } else if (!answerWithNoValue(
@@ -227,12 +234,35 @@ final class ReadCall {
       } else if (answers.size() > 0) {
         shared.counters().add(Count.HITS, answers.size());
         long spacingNanos = SCRATCH.get().spacing().nanos(shared.clock(), instantNanos);
-        send(answers, true, leaseNanosLeft, Trace.withSpacing(promptTrace(), spacingNanos));
+        send(
+            answers,
+            true,
+            leaseNanosLeft,
+            Trace.withSpacing(promptTrace(), spacingNanos),
+            Math.max(
+                fixedTermNanos, shortestWarrantyNanos(answers, keys, warrantyEnds, instantNanos)));
       }
     }
     if (!misses.isEmpty()) {
       dispatch(keys, misses, mayWait());
     }
+  }
+
+  private long[] grantWarranties(AskTable keys, long nowNanos) {
+    return request.warrantyNanos() == 0
+        ? NO_WARRANTIES
+        : shared.leases().warranties().grant(keys, nowNanos, request.warrantyNanos());
+  }
+
+  /** A release outwaits only the warranties that were granted before it began (L6). */
+  private long shortestWarrantyNanos(AnswerBatch hits, AskTable keys, long[] ends, long nowNanos) {
+    long nanos = request.warrantyNanos();
+    for (int row = 0; row < hits.size() && nanos > 0; row++) {
+      int index = hits.index(row);
+      boolean serving = shared.ownership().isServing(keys.position(index));
+      nanos = serving ? Math.min(nanos, ends[index] - nowNanos) : 0;
+    }
+    return nanos;
   }
 
   /** Adds the answer and returns true, unless its value has to be sent. */
@@ -266,6 +296,25 @@ final class ReadCall {
             && session.holder().isOffered(keys.hash(row), ageNanos, startNanos));
   }
 
+  /** Says whether it has granted a lease. A lone value may get a warranty instead (R9). */
+  private boolean lease(AskTable keys, int row, long version, long ageNanos, Hits hits) {
+    if (asks.size() > 1
+        || version == Version.ABSENT.value()
+        || link.peerVersion() == ClusterVersion.V0_3) {
+      return grantLease(keys, row, version, hits);
+    }
+    long nowNanos = shared.clock().nanos();
+    long lastedNanos = ageNanos + nowNanos - startNanos;
+    long termNanos =
+        shared.leases().fixedTermNanos(keys.position(row), keys.hash(row), lastedNanos);
+    if (termNanos == 0 && grantLease(keys, row, version, hits)) {
+      return true;
+    }
+    long endNanos = shared.leases().warranties().grant(keys, nowNanos, termNanos)[row];
+    fixedTermNanos = hits.mayLease(keys, row, version) ? endNanos - startNanos : 0;
+    return false;
+  }
+
   /** The second look is the one that counts: a write may have come and gone before registering. */
   private boolean grantLease(AskTable keys, int row, long version, Hits hits) {
     boolean granted =
@@ -279,12 +328,17 @@ final class ReadCall {
   private void dispatch(AskTable keys, BitSet misses, boolean mayWait) {
     AnswerBatch refusals = new AnswerBatch(0);
     LongPredicate overloaded = session.shards().overloadedPositions(link.loop());
+    boolean overBudget =
+        request.isHedge()
+            && !session.shards().hedges().tryTake(misses.cardinality(), shared.clock().nanos());
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
       Key key = keys.copyKey(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
       if (!owned && !request.backup() && shared.isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
+      } else if (overBudget && !keys.isRetried(index)) {
+        refusals.declined(index, Refusal.OVERLOADED); // Not counted as shed: its owner answers.
       } else if (mayWait && pages.isAt(index)) {
         missesOut++;
         pages.list(
@@ -302,12 +356,22 @@ final class ReadCall {
       }
     }
     if (refusals.size() > 0) {
-      send(refusals, false, 0, promptTrace());
+      send(refusals, 0, promptTrace());
     }
   }
 
+  /** For answers that are no frame of hits. */
+  private void send(AnswerBatch answers, long leaseNanosLeft, long trace) {
+    send(answers, false, leaseNanosLeft, trace, 0);
+  }
+
   /** A grant counts only together with the lease time in its frame, which may be none. */
-  private void send(AnswerBatch answers, boolean simultaneous, long leaseNanosLeft, long trace) {
+  private void send(
+      AnswerBatch answers,
+      boolean simultaneous,
+      long leaseNanosLeft,
+      long trace,
+      long warrantyNanos) {
     noteReply();
     shared.counters().add(Count.UNCHANGED, unchanged);
     shared.counters().add(Count.LEASES_GRANTED, leasesGranted);
@@ -321,7 +385,8 @@ final class ReadCall {
             simultaneous,
             trace,
             answers,
-            session.holder().recallsSent()));
+            session.holder().recallsSent(),
+            (int) Ages.lessDrift(Math.min(warrantyNanos, leaseNanosLeft))));
   }
 
   /** For what is answered at once. Clients size their windows by the loop's delay. */
@@ -380,7 +445,7 @@ final class ReadCall {
     public void declined(Decline why) {
       link.loop()
           .execute(() -> {
-            send(new AnswerBatch(1).declined(index, why.refusal(), why.cause()), false, 0, trace());
+            send(new AnswerBatch(1).declined(index, why.refusal(), why.cause()), 0, trace());
             done();
           });
     }
@@ -415,7 +480,7 @@ final class ReadCall {
     boolean declineIfForbidden() {
       if (!session.permission().mayRead(key)) {
         session.permission().noteDenial(request);
-        send(new AnswerBatch(1).declined(index, Refusal.FORBIDDEN), false, 0, trace());
+        send(new AnswerBatch(1).declined(index, Refusal.FORBIDDEN), 0, trace());
         return true;
       }
       return false;
@@ -440,17 +505,18 @@ final class ReadCall {
     void deliver(Stored stored, long ageNanos) {
       Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
       AnswerBatch one = new AnswerBatch(1);
+      fixedTermNanos = 0;
       try (Hits hits = shared.hits()) {
         long version = stored.version().value();
         boolean leased =
-            isPage() ? grantPage() : wantsLease && grantLease(alone(), 0, version, hits);
+            isPage() ? grantPage() : wantsLease && lease(alone(), 0, version, ageNanos, hits);
         if (stored.version().isAbsent()) {
           one.absent(index, leased, ageNanos, Absence.of(stored.version(), bound).encode());
         } else if (!answerWithNoValue(
             one, index, heldVersion, version, value.length(), leased, ageNanos)) {
           one.found(index, leased, ageNanos, version, value);
         }
-        send(one, false, hits.leaseNanosLeft(), trace());
+        send(one, false, hits.leaseNanosLeft(), trace(), fixedTermNanos);
       }
     }
 
