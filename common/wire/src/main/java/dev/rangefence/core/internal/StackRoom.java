@@ -8,10 +8,23 @@ public final class StackRoom {
   /** Over 4 KiB, even when compiled. */
   private static final int FRAMES = 96;
 
+  /** Over 20 KiB. */
+  private static final int FRAMES_TO_VISIT = 480;
+
   private StackRoom() {}
 
   public static void require() {
     descend(FRAMES, 1, 2, 3, 4);
+  }
+
+  /** Whether the caller has room to run the loop's own code, which an overflow would tear. */
+  public static boolean allowsVisit() {
+    try {
+      descend(FRAMES_TO_VISIT, 1, 2, 3, 4);
+      return true;
+    } catch (StackOverflowError full) {
+      return false;
+    }
   }
 
   /** Each frame has to keep its arguments until the next returns. */

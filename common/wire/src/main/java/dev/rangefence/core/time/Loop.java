@@ -2,6 +2,7 @@ package dev.rangefence.core.time;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +34,19 @@ public interface Loop extends Executor {
   /** Queues {@code task}, from any thread. It never runs inside this call. */
   @Override
   void execute(Runnable task);
+
+  /**
+   * If the loop is idle, and is a lock, runs {@code task} on the loop but on the calling thread,
+   * which spares waking another. It never waits for the loop.
+   *
+   * <p>The tasks that {@code task} queues run here too. If they send a message, their timers ring
+   * only once something has woken the loop. So queue a task later if no reply has come.
+   *
+   * @return false if the task has not run, and otherwise its result
+   */
+  default boolean tryVisit(BooleanSupplier task) {
+    return false;
+  }
 
   /** Runs {@code task} once, no sooner than {@code delayNanos} from now. */
   Timer schedule(long delayNanos, Runnable task);

@@ -2,6 +2,8 @@ package dev.rangefence.net.internal;
 
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +25,14 @@ final class Crew {
   private final EventExecutor thread;
   private final Jobs jobs = new Jobs();
   private final @Nullable Spares spares;
+  private final Visit visit = new Visit();
   private final Object lock = new Object();
   private final Runnable work = this::workAsTask;
   private final boolean driven;
   private boolean workQueued;
-  private volatile @Nullable Thread holder;
+
+  /** Whoever runs inside holds the monitor too. A visitor claims this first, and others second. */
+  private final AtomicReference<@Nullable Thread> holder = new AtomicReference<>();
 
   Crew(EventExecutor thread, int spareCount, ThreadFactory spareThreads) {
     this.thread = thread;
@@ -44,7 +49,7 @@ final class Crew {
 
   /** Whether {@code some} may touch the loop's state now. */
   boolean isInside(Thread some) {
-    return spares == null ? thread.inEventLoop(some) : some.equals(holder);
+    return spares == null ? thread.inEventLoop(some) : some.equals(holder.get());
   }
 
   /** Runs protocol code. Only the crew's own threads may call this. */
@@ -53,20 +58,42 @@ final class Crew {
       task.run();
       return;
     }
-    for (int spins = 0; spins < SPINS && holder != null; spins++) {
-      Thread.onSpinWait();
-    }
-    synchronized (lock) {
-      holder = Thread.currentThread();
-      try {
-        task.run();
-      } finally {
-        holder = null;
+    while (true) {
+      for (int spins = 0; spins < SPINS && holder.get() != null; spins++) {
+        Thread.onSpinWait();
+      }
+      synchronized (lock) {
+        if (holder.compareAndSet(null, Thread.currentThread())) {
+          try {
+            task.run();
+            return;
+          } finally {
+            holder.set(null);
+          }
+        }
       }
     }
   }
 
-  /** Only the crew's own threads may call this. Each looks for jobs before it sleeps. */
+  /** For any thread, if the crew has spares. It gives false at once if another is inside. */
+  boolean tryInside(BooleanSupplier task) {
+    if (!holder.compareAndSet(null, Thread.currentThread())) {
+      return false;
+    }
+    synchronized (lock) {
+      try {
+        return task.getAsBoolean();
+      } finally {
+        holder.set(null);
+      }
+    }
+  }
+
+  Visit visit() {
+    return visit;
+  }
+
+  /** Each of the crew's threads looks for jobs before it sleeps. A visitor wakes one. */
   void add(Jobs.Job job) {
     jobs.add(job);
     if (!driven) {

@@ -5,6 +5,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The few buffers that one loop's links use in turn. They stay in the processor's cache, where
@@ -18,7 +19,15 @@ final class HotBuffers implements Buffers {
   private static final int MAX_IDLE_BYTES = 3 << 20;
 
   private final Deque<ByteBuf> idle = new ArrayDeque<>(MAX_IDLE);
+  private final Visit visit;
   private int roomBytes = MAX_IDLE_BYTES;
+
+  /** For all visitors, since nothing would free a buffer of each one's own. */
+  private @Nullable ByteBuf visitors;
+
+  HotBuffers(Visit visit) {
+    this.visit = visit;
+  }
 
   @Override
   public synchronized ByteBuf takeBatch() {
@@ -47,7 +56,14 @@ final class HotBuffers implements Buffers {
 
   @Override
   public ByteBuf sealed() {
-    return SEALED.emptied();
+    return visit.isCallers() ? forVisitor() : SEALED.emptied();
+  }
+
+  private synchronized ByteBuf forVisitor() {
+    if (visitors == null) {
+      visitors = PooledByteBufAllocator.DEFAULT.directBuffer(FIRST_BATCH_BYTES);
+    }
+    return visitors.clear();
   }
 
   /** Keeps no batch from now on. */
@@ -55,6 +71,10 @@ final class HotBuffers implements Buffers {
     idle.forEach(ByteBuf::release);
     idle.clear();
     roomBytes = 0;
+    if (visitors != null) {
+      visitors.release();
+      visitors = null;
+    }
   }
 
   /** A buffer for each thread. It starts small, and doubles whenever it was filled. */

@@ -7,11 +7,13 @@ import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ public final class NettyLoop implements Loop {
 
   private final EventLoop eventLoop;
   private final Crew crew;
-  private final HotBuffers buffers = new HotBuffers();
+  private final HotBuffers buffers;
   private final RandomGenerator random = new SplittableRandom();
 
   public NettyLoop(EventLoop eventLoop) {
@@ -39,6 +41,7 @@ public final class NettyLoop implements Loop {
   public NettyLoop(EventLoop eventLoop, int spares, ThreadFactory spareThreads) {
     this.eventLoop = eventLoop;
     this.crew = new Crew(eventLoop, Sockets.isNative(eventLoop) ? spares : 0, spareThreads);
+    this.buffers = new HotBuffers(crew.visit());
   }
 
   /** Ends the spare threads and frees the buffers, once Netty's thread has ended. */
@@ -88,10 +91,34 @@ public final class NettyLoop implements Loop {
   @Override
   public void execute(Runnable task) {
     try {
-      eventLoop.execute(() -> runReporting(task));
+      if (!crew.hasSpares()) {
+        eventLoop.execute(() -> runReporting(task));
+      } else if (!crew.visit().takeTask(task)) {
+        queueCounted(task);
+      }
     } catch (RejectedExecutionException shutDown) {
       // Late completions race with every shutdown, and nobody is left to want them.
     }
+  }
+
+  private void queueCounted(Runnable task) {
+    crew.visit().countQueued(1);
+    try {
+      eventLoop.execute(() -> {
+        runReporting(task);
+        crew.visit().countQueued(-1);
+      });
+    } catch (OutOfMemoryError full) {
+      crew.visit().countQueued(-1);
+      throw full;
+    }
+  }
+
+  @Override
+  public boolean tryVisit(BooleanSupplier task) {
+    return crew.hasSpares()
+        && runsByItself()
+        && crew.tryInside(() -> crew.visit().run(task, () -> execute(() -> {})));
   }
 
   /**
@@ -114,11 +141,47 @@ public final class NettyLoop implements Loop {
 
   private Timer setTimer(long delayNanos, Runnable task) {
     try {
+      if (crew.visit().isCallers()) {
+        return setOnceAwake(delayNanos, task);
+      }
       Alarm alarm = new Alarm(task);
       alarm.due = eventLoop.schedule(() -> runReporting(alarm), delayNanos, NANOSECONDS);
       return alarm;
     } catch (RejectedExecutionException shutDown) {
       return Timer.NONE;
+    }
+  }
+
+  /** Netty would wake its thread for each timer that another thread sets. */
+  private Timer setOnceAwake(long delayNanos, Runnable task) {
+    LateTimer late = new LateTimer(delayNanos, task);
+    ((AbstractEventExecutor) eventLoop).lazyExecute(() -> runReporting(late));
+    return late;
+  }
+
+  private final class LateTimer implements Timer, Runnable {
+    private final long fromNanos = clock().nanos();
+    private final long delayNanos;
+    private final Runnable task;
+    private Timer set = Timer.NONE;
+    private boolean cancelled;
+
+    LateTimer(long delayNanos, Runnable task) {
+      this.delayNanos = delayNanos;
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        set = schedule(delayNanos - (clock().nanos() - fromNanos), task);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+      set.cancel();
     }
   }
 

@@ -94,7 +94,9 @@ final class Wire implements Socket.Listener {
 
   /** Has the batch leave behind the loop's current work. Inside the loop. */
   void flushSoon() {
-    if (!delivering) {
+    if (crew.visit().takeSend()) {
+      flush();
+    } else if (!delivering) {
       crew.add(flushing);
     }
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Netty's thread and a spare one use the same wire. */
@@ -132,6 +133,27 @@ final class WireRacesTest {
         crew.work();
       }
     }
+  }
+
+  @Test
+  void aVisitorIsAloneInTheLoop() {
+    Races.explore(() -> {
+      Crew crew = Races.shared(new Crew(IDLE, 1, Thread::new));
+      AtomicInteger inside = new AtomicInteger();
+      Runnable task =
+          () -> {
+            require(inside.incrementAndGet() == 1, "one thread is inside");
+            inside.decrementAndGet();
+          };
+
+      Races.run(
+          () ->
+              crew.tryInside(() -> {
+                task.run();
+                return true;
+              }),
+          () -> crew.runInside(task));
+    });
   }
 
   @Test

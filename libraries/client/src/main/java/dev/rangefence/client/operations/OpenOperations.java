@@ -25,6 +25,7 @@ public final class OpenOperations {
   /** How long a cancelled operation may go on counting against the limits. */
   private static final long LONGEST_SWEEP_PAUSE_NANOS = 200_000_000;
 
+  private static final long MAX_VISITORS_BYTES = 64 << 10;
   private static final int STARTS_PER_TURN = 256;
   private static final Failure FULL =
       new Failure(Reason.OVERLOADED, "too many operations of this client are open");
@@ -84,12 +85,37 @@ public final class OpenOperations {
       start(operation);
       return;
     }
+    if (isSmallAndAlone(operation)
+        && StackRoom.allowsVisit()
+        && loop.tryVisit(() -> startAsVisitor(operation))) {
+      watchdog.wakeLoopIfStillOpen();
+    } else {
+      post(operation);
+    }
+  }
+
+  private void post(Operation<?> operation) {
     inbox.add(operation);
     if (closed) {
       refuseInbox();
     } else {
       queueDrain();
     }
+  }
+
+  /** Its caller may then start it, and is sure to run no callback of another's meanwhile. */
+  private boolean isSmallAndAlone(Operation<?> operation) {
+    return operation.weightBytes <= MAX_VISITORS_BYTES
+        && weightBytes.get() == operation.weightBytes
+        && loop.runsByItself();
+  }
+
+  private boolean startAsVisitor(Operation<?> operation) {
+    boolean alone = isSmallAndAlone(operation);
+    if (alone) {
+      start(operation);
+    }
+    return alone;
   }
 
   private void queueDrain() {

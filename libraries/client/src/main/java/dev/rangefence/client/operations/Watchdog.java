@@ -25,15 +25,18 @@ final class Watchdog {
   private static @Nullable Watchdog first;
   private @Nullable Watchdog next;
 
+  private final Loop loop;
   private final boolean inRealTime;
   private final BooleanSupplier anyOpen;
   private final BooleanSupplier hasNoMoreToEnd;
   private final Runnable onHeldUp;
   private final AtomicBoolean awake = new AtomicBoolean();
   private final AtomicInteger looksSinceTick = new AtomicInteger();
+  private volatile boolean loopMaySleep;
 
   /** It asks {@code hasNoMoreToEnd} only while the loop stands still, perhaps for good. */
   Watchdog(Loop loop, BooleanSupplier anyOpen, BooleanSupplier hasNoMoreToEnd, Runnable onHeldUp) {
+    this.loop = loop;
     this.inRealTime = loop.runsByItself();
     this.anyOpen = anyOpen;
     this.hasNoMoreToEnd = hasNoMoreToEnd;
@@ -50,6 +53,11 @@ final class Watchdog {
         throw full;
       }
     }
+  }
+
+  /** After a {@linkplain Loop#tryVisit visit}, whose timers wait if no reply wakes the loop. */
+  void wakeLoopIfStillOpen() {
+    loopMaySleep = true;
   }
 
   void noteTick() {
@@ -98,12 +106,16 @@ final class Watchdog {
       awake.set(false);
       return isNeeded(heldUp) && awake.compareAndSet(false, true);
     }
-    if (heldUp) {
-      try {
+    try {
+      if (heldUp) {
         SpareThreads.POOL.execute(onHeldUp); // Ending an operation runs its caller's code.
-      } catch (OutOfMemoryError expected) {
-        // The next look tries again.
       }
+      if (loopMaySleep) {
+        loopMaySleep = false;
+        loop.execute(() -> {});
+      }
+    } catch (OutOfMemoryError full) {
+      loopMaySleep = true; // The next look tries again.
     }
     return true;
   }
