@@ -84,7 +84,15 @@ public final class Directory {
   /** Cuts {@code intervals} into one share for each group, and one for what has no route. */
   public List<List<Interval>> byGroup(List<Interval> intervals) {
     Map<Integer, List<Interval>> shares = new TreeMap<>();
+    IntervalMap.Span<TabletRoute> tablet = null;
     for (Interval interval : intervals) {
+      if (tablet == null || !tablet.interval().contains(interval)) {
+        tablet = routes.spanAt(interval.first());
+      }
+      if (tablet != null && tablet.interval().contains(interval)) { // As nearly every range is.
+        shares.computeIfAbsent(tablet.value().group(), _ -> new ArrayList<>()).add(interval);
+        continue;
+      }
       for (TabletRoute route : routes(interval)) {
         shares.computeIfAbsent(route.group(), _ -> new ArrayList<>()).add(route.bounds());
       }
