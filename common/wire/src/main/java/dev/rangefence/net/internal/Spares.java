@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * left.
  */
 final class Spares {
-  /** Waking a thread costs as much as three jobs. See journal/a-thin-transport.md. */
-  private static final int JOBS_FOR_EACH = 6;
+  /**
+   * Waking a thread costs as much as three jobs, and two threads also wait for each other. So the
+   * messages of one usual query wake none. See journal/a-thin-transport.md.
+   */
+  private static final int JOBS_FOR_FIRST = 10;
+
+  private static final int JOBS_FOR_NEXT = 8;
 
   private final Jobs jobs;
   private final ThreadFactory threads;
@@ -31,7 +36,7 @@ final class Spares {
     int awake = 0;
     for (int i = 0; i < all.size(); i++) {
       Spare spare = all.get(i);
-      if (!spare.awake && waiting >= (i + 1) * JOBS_FOR_EACH && !stopped) {
+      if (!spare.awake && waiting >= JOBS_FOR_FIRST + i * JOBS_FOR_NEXT && !stopped) {
         spare.wake();
       }
       awake += spare.awake ? 1 : 0;
