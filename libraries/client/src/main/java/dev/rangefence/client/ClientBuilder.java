@@ -162,13 +162,9 @@ public final class ClientBuilder {
   }
 
   /**
-   * Lets {@link RangefenceClient#ready} take this long to open links and to rehearse, so that the
-   * JVM compiles the client. By default it only opens links, for 3 s at most, and with a {@link
-   * #network} of your own not even that. Zero turns both off.
-   *
-   * <p>A rehearsal cuts the p99 of the first 2 s at full load to about a seventh. It is off since
-   * later queries were about 7% slower, and bursts had twice the p99. Ask for 3 s if a new process
-   * gets its full load at once. See journal/warming-a-client-up.md.
+   * The most that {@link RangefenceClient#ready} may spend on opening links and on having the JVM
+   * compile the client. The default is 3 s, or zero with a {@link #network} of your own. Zero suits
+   * a program that makes few calls.
    */
   public ClientBuilder warmUp(Duration limit) {
     if (limit.isNegative()) {
@@ -206,10 +202,6 @@ public final class ClientBuilder {
   private ClientSettings settings(int clients, Network links) {
     Duration usualWarmUp = network == null ? DEFAULT_WARM_UP : Duration.ZERO;
     Copies kinds = copies;
-    WarmUp.Plan plan =
-        warmUp == null
-            ? new WarmUp.Plan(usualWarmUp, WarmUp.Plan.NONE.rehearsal())
-            : new WarmUp.Plan(warmUp, servers -> rehearseOnce(links, servers, kinds));
     return new ClientSettings(
         seeds,
         readTimeout,
@@ -219,7 +211,8 @@ public final class ClientBuilder {
         loop == null || loop.runsByItself() ? HeapShare.ofProcess() : HeapShare.ofEmptyHeap(),
         readMemoryBytes / clients,
         new SecureRandom().nextLong(),
-        plan);
+        new WarmUp.Plan(
+            warmUp == null ? usualWarmUp : warmUp, servers -> rehearseOnce(links, servers, kinds)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for the scratch client to close.

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * answers up. It shares no copy, map or count with any other client.
  */
 final class Rehearsal {
-  /** The JVM optimizes a method after 5,000 to 15,000 calls. */
-  private static final int CALLS = 20_000;
+  /** More gained nothing. See journal/warming-a-client-up.md. */
+  private static final int CALLS = 6000;
 
   /** So few that a server's other clients never wait long behind them. */
   private static final int MAX_OPEN_CALLS = 8;
