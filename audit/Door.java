@@ -1,6 +1,8 @@
 import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /** A way into the cluster. A value is known by its name, which no other write uses. */
 interface Door {
@@ -50,9 +52,21 @@ interface Door {
       int least = name.endsWith(LARGE) ? 1 << 20 : 1 << 10;
       int bytes =
           least + Math.floorMod(name.hashCode() * 7919, name.endsWith(LARGE) ? 1 << 18 : 1 << 15);
-      return (name + " ").repeat(bytes / (name.length() + 1) + 1);
+      return filled(name, bytes / (name.length() + 1) + 1);
     }
-    return (name + " ").repeat(name.endsWith("07") ? 1500 : 1 + Math.floorMod(name.hashCode(), 40));
+    return filled(name, name.endsWith("07") ? 1500 : 1 + Math.floorMod(name.hashCode(), 40));
+  }
+
+  /** The name so many times, or for most names as long a text that does not compress. */
+  private static String filled(String name, int times) {
+    String word = name + " ";
+    SplittableRandom random = new SplittableRandom(name.hashCode());
+    if (word.length() * times <= 1 << 10 || random.nextInt(4) == 0) {
+      return word.repeat(times);
+    }
+    byte[] noise = new byte[word.length() * (times - 1)];
+    random.nextBytes(noise);
+    return word + Base64.getEncoder().encodeToString(noise).substring(0, noise.length);
   }
 
   static String nameOf(String value) {

@@ -10,6 +10,7 @@ module dev.rangefence.wire {
   requires io.netty.transport.classes.epoll;
   requires io.netty.transport.unix.common;
   requires java.naming;
+  requires org.lz4.java;
   requires static java.desktop;
   requires static java.management;
   requires transitive io.netty.transport;

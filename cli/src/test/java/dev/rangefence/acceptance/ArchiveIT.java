@@ -76,7 +76,7 @@ class ArchiveIT {
 
   private static String clientJars() throws IOException {
     try (Stream<Path> jars = Files.list(home.resolve("lib"))) {
-      String wanted = "(rangefence-(client|wire)|netty|hash4j|jspecify)-.*";
+      String wanted = "(rangefence-(client|wire)|netty|hash4j|lz4-java|jspecify)-.*";
       return jars.filter(jar -> jar.getFileName().toString().matches(wanted))
           .map(Path::toString)
           .collect(joining(File.pathSeparator));

@@ -91,7 +91,7 @@ final class BatchesIT {
     }
   }
 
-  private static LinkedCache join(LocalCluster cluster, int port) {
+  static LinkedCache join(LocalCluster cluster, int port) {
     LinkedBuilder builder = LinkedCache.builder("app", "127.0.0.1:" + port);
     String url = cluster.spec().storeUrl();
     if (url != null) {

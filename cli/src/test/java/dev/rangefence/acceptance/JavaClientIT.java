@@ -192,7 +192,7 @@ class JavaClientIT {
             .filter(entry ->
                 Stream.of(libraries).anyMatch(entry::contains)
                     || entry.matches(
-                        ".*/(wire|client)/target/(classes|[^/]*[0-9].jar)|.*/(io/netty|hash4j|jspecify)/.*"))
+                        ".*/(wire|client)/target/(classes|[^/]*[0-9].jar)|.*/(io/netty|hash4j|lz4-java|jspecify)/.*"))
             .collect(joining(File.pathSeparator));
     Process example =
         new ProcessBuilder(

@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +61,11 @@ final class Lanes implements AutoCloseable {
   private final Standbys standbys;
   private final List<Lane<?, ?>> all = new ArrayList<>();
 
-  Lanes(Gate gate, SqlSessions sessions, Standbys standbys) {
+  Lanes(Gate gate, SqlSessions sessions, Standbys standbys, Function<byte[], Bytes> toValue) {
     this.standbys = standbys;
     this.gate = gate;
     this.sessions = sessions;
-    reads = lane("read", READERS, Lookups::read, Key::length);
+    reads = lane("read", READERS, (db, keys) -> Lookups.read(db, keys, toValue), Key::length);
     stamps = oneByOne("stamps", Lookups::stamps, keys -> KEY_BYTES * keys.size());
     listings = oneByOne("list", Lookups::list, listing -> KEY_BYTES * listing.limit());
     reads.weighAnswers(found -> lengthOf(found.answer().value()));

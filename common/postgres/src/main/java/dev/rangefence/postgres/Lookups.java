@@ -21,6 +21,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The queries. Each is one snapshot, taken after it was asked for, of the admitted instance. */
@@ -111,7 +112,8 @@ final class Lookups {
   private Lookups() {}
 
   /** Answers only the first keys, rather than get more than two of the largest values at once. */
-  static List<Unconfirmed<Stored>> read(SqlSession session, List<Key> keys) throws SQLException {
+  static List<Unconfirmed<Stored>> read(
+      SqlSession session, List<Key> keys, Function<byte[], Bytes> toValue) throws SQLException {
     List<Unconfirmed<Stored>> found = new ArrayList<>();
     try (PreparedStatement query = session.query(BY_KEY)) {
       query.setInt(3, Limits.MAX_VALUE_BYTES);
@@ -122,7 +124,7 @@ final class Lookups {
           Stored stored =
               value == null
                   ? Stored.ABSENT
-                  : new Stored(new Version(rows.getLong(1)), Bytes.wrap(value));
+                  : new Stored(new Version(rows.getLong(1)), toValue.apply(value));
           found.add(new Unconfirmed<>(stored, session.instance(), session.markOf(rows.getLong(4))));
         }
       }

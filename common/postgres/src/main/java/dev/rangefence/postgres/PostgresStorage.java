@@ -2,7 +2,9 @@ package dev.rangefence.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Causes;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ExternalStorage;
@@ -47,6 +49,7 @@ public final class PostgresStorage implements ExternalStorage {
   private final OtherPrimaries others;
   private final long stampSeed = new SecureRandom().nextLong();
   private volatile Tie tie;
+  private volatile boolean compressesReads;
 
   /** The instance whose settings were last checked, and whose routines were brought up to date. */
   private volatile long prepared;
@@ -76,6 +79,17 @@ public final class PostgresStorage implements ExternalStorage {
    */
   public static PostgresStorage at(String url, @Nullable String password, String cluster) {
     return new PostgresStorage(url, password, cluster);
+  }
+
+  /**
+   * The database holds values as they were written. A cache that keeps them compressed asks here.
+   */
+  public void compressReads(boolean on) {
+    compressesReads = on;
+  }
+
+  Bytes toValue(byte[] column) {
+    return compressesReads ? Compression.compress(Bytes.wrap(column)) : Bytes.wrap(column);
   }
 
   /**
@@ -324,6 +338,6 @@ public final class PostgresStorage implements ExternalStorage {
     SqlSessions sessions =
         new SqlSessions(
             gate, () -> Connections.pool(pooled, Lanes.CONNECTIONS), inspector::connectFailure);
-    return new Tie(id, new Lanes(gate, sessions, standbys));
+    return new Tie(id, new Lanes(gate, sessions, standbys, this::toValue));
   }
 }

@@ -301,7 +301,7 @@ class PostgresStoreTest extends StoreContract {
     assertThat(write(big, Version.of(new Token(5), 2), large)).isEqualTo(APPLIED);
     List<Key> keys = List.of(big, Key.of("none"), big, KEY);
     try (SqlSession session = Servers.session(server)) {
-      assertThat(Lookups.read(session, keys)).hasSize(1);
+      assertThat(Lookups.read(session, keys, Bytes::wrap)).hasSize(1);
     } catch (SQLException e) {
       throw new AssertionError(e);
     }
@@ -319,7 +319,7 @@ class PostgresStoreTest extends StoreContract {
       assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("standby");
       try (Connection standby = Connections.to(server.url(), null).connectTo(0)) {
         SqlSession session = new SqlSession(standby, new Ruling.Open(0, CommitMark.NONE));
-        assertThatThrownBy(() -> Lookups.read(session, List.of(KEY)))
+        assertThatThrownBy(() -> Lookups.read(session, List.of(KEY), Bytes::wrap))
             .hasMessageContaining("standby");
       }
       for (int i = 0; i < 5; i++) { // Past the pool's dead connections.

@@ -2,6 +2,7 @@ package dev.rangefence.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Utf8;
 import java.nio.ByteBuffer;
@@ -13,10 +14,30 @@ import org.jspecify.annotations.Nullable;
 public final class Bytes implements Payload {
   public static final Bytes EMPTY = new Bytes(new byte[0]);
 
+  /** The bytes, or their compressed form, which is shorter. Read it through {@link #plain}. */
   private final byte[] array;
 
+  private final int length;
+
+  /** A compressed value is expanded by the first thread that reads it. */
+  private volatile byte @Nullable [] expanded;
+
   private Bytes(byte[] array) {
+    this(array, array.length);
+  }
+
+  private Bytes(byte[] array, int length) {
     this.array = array;
+    this.length = length;
+  }
+
+  private byte[] plain() {
+    byte[] plain = array.length == length ? array : expanded;
+    if (plain == null) {
+      plain = Compression.expand(this).array;
+      expanded = plain;
+    }
+    return plain;
   }
 
   /** Copies {@code array}. */
@@ -40,37 +61,41 @@ public final class Bytes implements Payload {
 
   @Override
   public int length() {
-    return array.length;
+    return length;
   }
 
   /** Returns a copy that the caller may change. */
   public byte[] toByteArray() {
-    return array.clone();
+    return array.length == length || expanded != null
+        ? plain().clone()
+        : Compression.expand(this).array;
   }
 
   /** Returns a read-only view. */
   public ByteBuffer asBuffer() {
-    return ByteBuffer.wrap(array).asReadOnlyBuffer();
+    return ByteBuffer.wrap(plain()).asReadOnlyBuffer();
   }
 
   /** Feeds the bytes to {@code checksum}. */
   public void update(Checksum checksum) {
-    checksum.update(array, 0, array.length);
+    checksum.update(plain(), 0, length);
   }
 
   /** Decodes the bytes as UTF-8. */
   public String toUtf8() {
-    return new String(array, UTF_8);
+    return new String(plain(), UTF_8);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Bytes that && Arrays.equals(array, that.array);
+    return other instanceof Bytes that
+        && length == that.length
+        && Arrays.equals(plain(), that.plain());
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(array);
+    return Arrays.hashCode(plain());
   }
 
   /** Gives only the length, which keeps values out of logs. */

@@ -4,9 +4,10 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.codec.ValueCodec;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
-import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>On the wire it is a count, and for each answer 16 bits (kind, lease and index) and then either
  * a refusal with its cause (and for {@link Refusal#LARGE} the length), or the age in microseconds.
- * A value follows as version, length and bytes. Those three have fixed widths and don't depend on
- * who asks, so that a server can store them ready to send.
+ * A value follows as version, {@link Compression#header} and bytes. Those three have fixed widths
+ * and don't depend on who asks, so that a server can store them ready to send.
  */
 public final class AnswerBatch {
   public static final Codec<AnswerBatch> CODEC =
@@ -53,7 +54,7 @@ public final class AnswerBatch {
   private static final int LEASED = 1 << 13;
   private static final int INDEX = LEASED - 1;
 
-  // A row: the head above the age or the refusal; the version; the value's offset above its length,
+  // A row: the head above the age or the refusal; the version; the value's offset above its header,
   // or its handle among the ready values.
   private static final int HEAD = 0;
   private static final int VERSION = 1;
@@ -228,7 +229,9 @@ public final class AnswerBatch {
     if (kind(row) != Kind.FOUND) {
       return Bytes.EMPTY;
     }
-    return frame == null ? attached[row] : new LentBytes(this, high(row, PLACE), low(row, PLACE));
+    return frame == null
+        ? attached[row]
+        : new LentBytes(this, frame, high(row, PLACE), low(row, PLACE));
   }
 
   /** Says that the frame's memory is about to hold other bytes. It allocates nothing. */
@@ -260,8 +263,7 @@ public final class AnswerBatch {
       if (kind == Kind.FOUND && ready != null) {
         ready.writeTo(rows[row * ROW + PLACE], out);
       } else if (kind == Kind.FOUND) {
-        Payload value = value(row);
-        Raw.write(value, out.writeLong(version(row)).writeInt(value.length()));
+        ValueCodec.write(value(row), out.writeLong(version(row)), ByteBuf::writeInt);
       }
     }
   }
@@ -324,11 +326,12 @@ public final class AnswerBatch {
   private void readFound(int head, ByteBuf in) {
     int ageMicros = in.readInt();
     long version = in.readLong();
-    int length = in.readInt();
+    int header = in.readInt();
+    int length = Compression.writtenLength(header, in, in.readerIndex());
     if (version <= 0 || length < 0 || length > Limits.MAX_VALUE_BYTES) {
       throw new MalformedException("a value of " + length + " bytes with the version " + version);
     }
-    add(head, ageMicros, version, pair(in.readerIndex(), length));
-    in.skipBytes(length);
+    add(head, ageMicros, version, pair(in.readerIndex(), header));
+    in.skipBytes(Compression.storedLength(header));
   }
 }

@@ -1,7 +1,9 @@
 package dev.rangefence.protocol;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 
@@ -13,12 +15,14 @@ import java.nio.ByteBuffer;
 public final class LentBytes implements Payload.OffHeap {
   private final AnswerBatch lender;
   private final int offset;
+  private final int header;
   private final int length;
 
-  LentBytes(AnswerBatch lender, int offset, int length) {
+  LentBytes(AnswerBatch lender, ByteBuf frame, int offset, int header) {
     this.lender = lender;
     this.offset = offset;
-    this.length = length;
+    this.header = header;
+    this.length = Compression.writtenLength(header, frame, offset);
   }
 
   @Override
@@ -27,19 +31,41 @@ public final class LentBytes implements Payload.OffHeap {
   }
 
   @Override
+  public int header() {
+    return header;
+  }
+
+  @Override
   public void writeTo(ByteBuf out) {
-    out.writeBytes(lender.lentFrame(), offset, length);
+    if (Compression.isMarked(header)) {
+      Raw.write(copy(), out);
+    } else {
+      writeStoredTo(out);
+    }
   }
 
-  /** Read-only. */
+  @Override
+  public void writeStoredTo(ByteBuf out) {
+    out.writeBytes(lender.lentFrame(), offset, Compression.storedLength(header));
+  }
+
+  /** The bytes that were written, read-only. */
   public ByteBuffer view() {
-    return lender.lentFrame().nioBuffer(offset, length).asReadOnlyBuffer();
+    return Compression.isMarked(header) ? copy().asBuffer() : storedView();
   }
 
-  /** Returns a copy, which may be kept. */
+  /** What lies under the {@link #header}, read-only. */
+  public ByteBuffer storedView() {
+    return lender
+        .lentFrame()
+        .nioBuffer(offset, Compression.storedLength(header))
+        .asReadOnlyBuffer();
+  }
+
+  /** Returns a copy, which may be kept. It is expanded only when it is read. */
   public Bytes copy() {
-    byte[] bytes = new byte[length];
+    byte[] bytes = new byte[Compression.storedLength(header)];
     lender.lentFrame().getBytes(offset, bytes);
-    return Bytes.wrap(bytes);
+    return Compression.restore(header, bytes);
   }
 }

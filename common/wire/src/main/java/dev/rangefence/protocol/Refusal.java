@@ -15,7 +15,9 @@ public enum Refusal {
   STORAGE_ERROR("storage refuses it"),
   UNSUPPORTED("the server is too old to know this request"),
   /** Only for a key of a read that takes small values only. Ask for it again by itself. */
-  LARGE("the value is large");
+  LARGE("the value is large"),
+  /** Only for a write with a compressed value, so no earlier release gets it. */
+  DAMAGED("a compressed value arrived damaged");
 
   private final String description;
 

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,23 @@ public record Transaction(
   static Transaction readFrom(ByteBuf in) {
     return new Transaction(
         KEY_CHECKS.read(in), PREFIX_CHECKS.read(in), Change.readAll(in), in.readBoolean());
+  }
+
+  /** The same, with each value in another form. */
+  public Transaction withValues(UnaryOperator<Bytes> form) {
+    List<Change> reformed = new ArrayList<>(changes);
+    reformed.replaceAll(change ->
+        change.value() == null ? change : new Change(change.key(), form.apply(change.value())));
+    return new Transaction(keyChecks, prefixChecks, reformed, reportsRemovals);
+  }
+
+  public boolean hasValue(Predicate<Bytes> test) {
+    for (Change change : changes) {
+      if (change.value() != null && test.test(change.value())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Writes the optional field (see {@link OpenEndedCodec}) with each prefix check's digest. */

@@ -42,6 +42,7 @@ public final class ClientBuilder {
   private OptionalLong copyMemoryBytes = OptionalLong.empty();
   private long readMemoryBytes = Runtime.getRuntime().maxMemory() / 4;
   private @Nullable ClusterId clusterId;
+  private boolean compression = true;
   private boolean followsSuccessor = true;
   private @Nullable Loop loop;
   private @Nullable Network network;
@@ -103,6 +104,16 @@ public final class ClientBuilder {
   /** How long a write may take. The default, 10 s, outlasts the takeover from a crashed owner. */
   public ClientBuilder writeTimeout(Duration timeout) {
     writeTimeout = positive(timeout);
+    return this;
+  }
+
+  /**
+   * Whether to compress the values that this client writes, which it does by default. Readers get
+   * the same bytes either way. Turn it off if one value holds both a secret and text that an
+   * attacker chooses, since the compressed length can give the secret away.
+   */
+  public ClientBuilder compression(boolean on) {
+    compression = on;
     return this;
   }
 
@@ -212,7 +223,8 @@ public final class ClientBuilder {
         readMemoryBytes / clients,
         new SecureRandom().nextLong(),
         new WarmUp.Plan(
-            warmUp == null ? usualWarmUp : warmUp, servers -> rehearseOnce(links, servers, kinds)));
+            warmUp == null ? usualWarmUp : warmUp, servers -> rehearseOnce(links, servers, kinds)),
+        compression);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nobody waits for the scratch client to close.

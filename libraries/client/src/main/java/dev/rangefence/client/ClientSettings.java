@@ -21,4 +21,5 @@ record ClientSettings(
     HeapShare heap,
     long maxGatheredBytes,
     long pageSecret,
-    WarmUp.Plan warmUp) {}
+    WarmUp.Plan warmUp,
+    boolean compression) {}

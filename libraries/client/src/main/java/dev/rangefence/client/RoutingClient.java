@@ -22,11 +22,13 @@ import dev.rangefence.client.writes.PendingWrite;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.LoopFuture;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -235,7 +237,17 @@ final class RoutingClient implements RangefenceClient {
     }
     return submit(
         new PendingWrite<>(
-            writes, batch.toTransaction(reportsRemovals), toResult, after(clock.nanos(), timeout)));
+            writes,
+            inFormToSend(batch.toTransaction(reportsRemovals)),
+            toResult,
+            after(clock.nanos(), timeout)));
+  }
+
+  /** A value that was read may be compressed already. */
+  private Transaction inFormToSend(Transaction given) {
+    return given.hasValue(value -> Compression.header(value) > Compression.MAX_PLAIN_BYTES)
+        ? given.withValues(settings.compression() ? Compression::compress : Compression::expand)
+        : given;
   }
 
   private static WriteOutcome ofOneKey(BatchOutcome outcome) {

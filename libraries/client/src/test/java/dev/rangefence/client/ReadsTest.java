@@ -465,7 +465,8 @@ class ReadsTest {
             HeapShare.ofEmptyHeap(),
             10,
             0,
-            WarmUp.Plan.NONE);
+            WarmUp.Plan.NONE,
+            true);
     RangefenceClient small = new RoutingClient(tenBytes, cluster.app, cluster.app.loop(), () -> {});
 
     assertThat(failureOf(small.getAllAsync(Collections.nCopies(9, Y))).reason())

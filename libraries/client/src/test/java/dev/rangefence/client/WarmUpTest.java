@@ -34,7 +34,8 @@ class WarmUpTest {
             HeapShare.ofEmptyHeap(),
             1 << 20,
             0,
-            plan);
+            plan,
+            true);
     return timeOf(new RoutingClient(settings, cluster.app, cluster.app.loop(), () -> {}).ready());
   }
 

@@ -139,7 +139,7 @@ public final class LinkedBuilder {
           "others cannot reach " + advertise + ": give this host's address to advertise(...)");
     }
     CacheSettings settings =
-        new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes());
+        new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes(), 0, true);
     About.Answer cluster = askAny(Address.parseList(nodes));
     if (store instanceof ExternalStorage database) {
       database.start(security.enabled());

@@ -67,7 +67,7 @@ public final class Cache {
     this.shared =
         new Shared(
             ownership,
-            new Entries(settings.memoryBytes(), settings.indexBytes(), loops),
+            new Entries(settings.memoryBytes(), settings.indexBytes(), loops, settings.linked()),
             new KeySets(),
             new Transfers(),
             new ReadLeases(settings.leaseTableBytes(), firstLoop),

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.stats.FailedWrites;
 import dev.rangefence.cache.warmup.Rehearsal;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Waits;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
@@ -54,6 +55,7 @@ public final class CacheNode implements RunningNode {
    *     ExternalStorage}, which is told instead
    */
   public static CacheNode start(Host host, CacheSettings settings, Supplier<Store.Opener> storage) {
+    Compression.load(); // Before the node is ready, so that no request waits for it.
     CacheNode node = new CacheNode(host, settings, storage);
     host.addHealthCheck("lease", node.member::trouble);
     host.addHealthNote("storage", () -> node.member.life().agent().storageTrouble());

@@ -10,8 +10,10 @@ import dev.rangefence.cache.memory.Entries;
  *     each thread would fit in the memory.
  * @param handoverBytes the most that is copied from a range's last owner; 0 lets ranges arrive cold
  * @param maxHeapBytes the size that the heap can reach, if the server has it to itself, or else 0
+ * @param linked whether an application reads values where they lie, so that none stays compressed
  */
-public record CacheSettings(long memoryBytes, int loops, long handoverBytes, long maxHeapBytes) {
+public record CacheSettings(
+    long memoryBytes, int loops, long handoverBytes, long maxHeapBytes, boolean linked) {
   private static final long HEAP_FOR_REQUESTS = 112 << 20;
   private static final int MAX_LOOPS = 256;
 
@@ -37,6 +39,10 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes, lon
     this(memoryBytes, loops, handoverBytes, 0);
   }
 
+  public CacheSettings(long memoryBytes, int loops, long handoverBytes, long maxHeapBytes) {
+    this(memoryBytes, loops, handoverBytes, maxHeapBytes, false);
+  }
+
   /** 1 GiB, a thread for each core up to eight, and no limit on a hand-over but the memory. */
   public static CacheSettings defaults() {
     return new CacheSettings(
@@ -44,15 +50,15 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes, lon
   }
 
   public CacheSettings withMemoryBytes(long bytes) {
-    return new CacheSettings(bytes, loops, handoverBytes, maxHeapBytes);
+    return new CacheSettings(bytes, loops, handoverBytes, maxHeapBytes, linked);
   }
 
   public CacheSettings withLoops(int count) {
-    return new CacheSettings(memoryBytes, count, handoverBytes, maxHeapBytes);
+    return new CacheSettings(memoryBytes, count, handoverBytes, maxHeapBytes, linked);
   }
 
   public CacheSettings withHandoverBytes(long bytes) {
-    return new CacheSettings(memoryBytes, loops, bytes, maxHeapBytes);
+    return new CacheSettings(memoryBytes, loops, bytes, maxHeapBytes, linked);
   }
 
   /**

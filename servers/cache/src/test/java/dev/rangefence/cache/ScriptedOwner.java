@@ -9,6 +9,7 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
@@ -30,6 +31,7 @@ final class ScriptedOwner implements Ownership {
   private boolean cutOff;
   boolean mayFallBack;
   boolean wantsToken;
+  volatile ClusterVersion clusterVersion = ClusterVersion.CURRENT;
   volatile Openness openness = Openness.OPEN;
   Runnable afterVersion = () -> {};
   final List<Long> complaints = new ArrayList<>();
@@ -41,6 +43,11 @@ final class ScriptedOwner implements Ownership {
   ScriptedOwner(CacheServer self, Clock clock) {
     this.clock = clock;
     this.self = self;
+  }
+
+  @Override
+  public ClusterVersion clusterVersion() {
+    return clusterVersion;
   }
 
   @Override

@@ -41,7 +41,7 @@ final class Leaves {
     if (type == Key.class) {
       return blob(key -> key, Key::wrap, Math.min(limit, Limits.MAX_KEY_BYTES));
     } else if (type == Bytes.class || type == Payload.class) {
-      return Leaves.<Payload>blob(payload -> payload, Bytes::wrap, limit);
+      return Codec.<Payload>of(ValueCodec::write, in -> ValueCodec.read(in, limit));
     } else if (type == byte[].class) {
       return Leaves.<byte[]>blob(Bytes::wrap, bytes -> bytes, limit);
     } else if (type == String.class) {

@@ -29,7 +29,11 @@ public final class Lengths {
       length |= (next & 0x7fL) << shift;
       shift += 7;
     } while (next < 0 && shift < 35);
-    if (next < 0 || length > limit) {
+    return check(next < 0 ? Long.MAX_VALUE : length, in, limit, bytesEach);
+  }
+
+  static int check(long length, ByteBuf in, int limit, int bytesEach) {
+    if (length > limit) {
       throw new MalformedException("a length of " + length + " is past the limit of " + limit);
     }
     if (length * bytesEach > in.readableBytes()) {

@@ -1,5 +1,6 @@
 package dev.rangefence.core.codec;
 
+import static dev.rangefence.core.internal.Causes.unchecked;
 import static java.lang.invoke.MethodType.methodType;
 
 import io.netty.buffer.ByteBuf;
@@ -76,13 +77,5 @@ final class RecordCodec implements Codec<Object> {
     } catch (Throwable e) {
       throw unchecked(e);
     }
-  }
-
-  /** Neither an accessor nor a canonical constructor may declare a checked exception. */
-  private static RuntimeException unchecked(Throwable thrown) {
-    if (thrown instanceof Error error) {
-      throw error;
-    }
-    return (RuntimeException) thrown;
   }
 }

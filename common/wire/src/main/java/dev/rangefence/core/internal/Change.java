@@ -4,6 +4,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Lengths;
+import dev.rangefence.core.codec.ValueCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ public record Change(Key key, @AtMost(Limits.MAX_VALUE_BYTES) @Nullable Bytes va
       Lengths.writePayload(change.key, out);
       out.writeBoolean(change.value != null);
       if (change.value != null) {
-        Lengths.writePayload(change.value, out);
+        ValueCodec.write(change.value, out);
       }
     }
   }
@@ -27,9 +28,7 @@ public record Change(Key key, @AtMost(Limits.MAX_VALUE_BYTES) @Nullable Bytes va
     for (int i = 0; i < changes.length; i++) {
       Key key = Key.wrap(Lengths.readBytes(in, Limits.MAX_KEY_BYTES));
       changes[i] =
-          new Change(
-              key,
-              in.readBoolean() ? Bytes.wrap(Lengths.readBytes(in, Limits.MAX_VALUE_BYTES)) : null);
+          new Change(key, in.readBoolean() ? ValueCodec.read(in, Limits.MAX_VALUE_BYTES) : null);
     }
     return List.of(changes);
   }

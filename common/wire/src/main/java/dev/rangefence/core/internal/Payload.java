@@ -14,5 +14,15 @@ public interface Payload {
   interface OffHeap extends Payload {
     /** Appends exactly {@link #length} bytes to {@code out}. */
     void writeTo(ByteBuf out);
+
+    /** See {@link Compression#header}. */
+    default int header() {
+      return length();
+    }
+
+    /** Appends what is stored under that header. */
+    default void writeStoredTo(ByteBuf out) {
+      writeTo(out);
+    }
   }
 }

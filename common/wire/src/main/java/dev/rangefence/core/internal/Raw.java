@@ -1,5 +1,7 @@
 package dev.rangefence.core.internal;
 
+import static dev.rangefence.core.internal.Causes.unchecked;
+
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import io.netty.buffer.ByteBuf;
@@ -7,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 
 /**
  * Reaches the arrays inside keys and values without a copy, which applications cannot. The caller
@@ -15,7 +18,9 @@ import java.lang.invoke.VarHandle;
 public final class Raw {
   private static final VarHandle BYTES = arrayField(Bytes.class);
   private static final VarHandle KEY = arrayField(Key.class);
-  private static final MethodHandle ALIAS = aliasConstructor();
+  private static final MethodHandle ALIAS = constructor(Key.class, Key.class);
+  private static final MethodHandle COMPRESSED = constructor(Bytes.class, int.class);
+  private static final MethodHandle PLAIN = plainMethod();
 
   private Raw() {}
 
@@ -26,15 +31,31 @@ public final class Raw {
   public static Key alias(byte[] array, Key like) {
     try {
       return (Key) ALIAS.invokeExact(array, like);
-    } catch (RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable checked) {
-      throw new LinkageError("the constructor declares no exception", checked);
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
     }
   }
 
+  /** The bytes that were written. A compressed value is expanded, and keeps the result. */
   public static byte[] array(Bytes bytes) {
+    try {
+      return (byte[]) PLAIN.invokeExact(bytes);
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
+    }
+  }
+
+  static byte[] held(Bytes bytes) {
     return (byte[]) BYTES.get(bytes);
+  }
+
+  /** Takes a form of {@link Compression}, which is shorter than the length that it begins with. */
+  static Bytes compressed(byte[] form) {
+    try {
+      return (Bytes) COMPRESSED.invokeExact(form, ByteBuffer.wrap(form).getInt());
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
+    }
   }
 
   public static byte[] array(Key key) {
@@ -59,12 +80,21 @@ public final class Raw {
     }
   }
 
-  private static MethodHandle aliasConstructor() {
+  private static MethodHandle constructor(Class<?> type, Class<?> second) {
     try {
-      return MethodHandles.privateLookupIn(Key.class, MethodHandles.lookup())
-          .findConstructor(Key.class, MethodType.methodType(void.class, byte[].class, Key.class));
+      return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+          .findConstructor(type, MethodType.methodType(void.class, byte[].class, second));
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("no constructor for aliases", e);
+      throw new LinkageError("no constructor in " + type, e);
+    }
+  }
+
+  private static MethodHandle plainMethod() {
+    try {
+      return MethodHandles.privateLookupIn(Bytes.class, MethodHandles.lookup())
+          .findVirtual(Bytes.class, "plain", MethodType.methodType(byte[].class));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("no way to a value's bytes", e);
     }
   }
 }

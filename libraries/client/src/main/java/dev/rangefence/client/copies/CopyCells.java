@@ -2,6 +2,7 @@ package dev.rangefence.client.copies;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.protocol.LentBytes;
@@ -18,7 +19,10 @@ import java.util.Arrays;
  * cells to another.
  */
 final class CopyCells {
-  /** A larger value lies in the {@link Slabs}. */
+  /**
+   * A value with a larger {@link Compression#header} lies in the {@link Slabs}. That is one that is
+   * longer, or compressed.
+   */
   static final int MAX_SMALL_BYTES = 1024;
 
   /** Cells are placed and measured in these. */
@@ -42,7 +46,7 @@ final class CopyCells {
   // What follows the key in place of a large value.
   private static final int SERIAL = 0;
   private static final int ADDRESS = 8;
-  private static final int STORED_LENGTH = 12;
+  private static final int STORED_HEADER = 12;
   private static final int STORED_BYTES = 16;
 
   /** In place of the length of a value that is not in its cell. */
@@ -70,8 +74,8 @@ final class CopyCells {
     numbers = ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder());
   }
 
-  static int wordsFor(int keyBytes, int valueBytes) {
-    int inCell = valueBytes <= MAX_SMALL_BYTES ? valueBytes : STORED_BYTES;
+  static int wordsFor(int keyBytes, int valueHeader) {
+    int inCell = valueHeader <= MAX_SMALL_BYTES ? valueHeader : STORED_BYTES;
     return (KEY + keyBytes + inCell + WORD_BYTES - 1) / WORD_BYTES;
   }
 
@@ -104,8 +108,9 @@ final class CopyCells {
 
   /** Makes a cell with no lease, if it {@link #hasRoom}. A large value needs {@link #setStored}. */
   int add(Key key, long version, Payload value) {
-    boolean small = value.length() <= MAX_SMALL_BYTES;
-    int cell = take(wordsFor(key.length(), value.length()));
+    int header = Compression.header(value);
+    boolean small = header <= MAX_SMALL_BYTES;
+    int cell = take(wordsFor(key.length(), header));
     int at = cell * WORD_BYTES;
     Arrays.fill(bytes, at, at + KEY, (byte) 0);
     numbers.putLong(at + VERSION, version);
@@ -138,7 +143,7 @@ final class CopyCells {
   }
 
   private int words(int cell) {
-    return wordsFor(keyLength(cell), valueLength(cell));
+    return wordsFor(keyLength(cell), valueHeader(cell));
   }
 
   private int valueAt(int cell) {
@@ -149,10 +154,10 @@ final class CopyCells {
     return numbers.getShort(cell * WORD_BYTES + VALUE_LENGTH) == LARGE;
   }
 
-  void setStored(int cell, long serial, int address, int length) {
+  void setStored(int cell, long serial, int address, int header) {
     numbers.putLong(valueAt(cell) + SERIAL, serial);
     numbers.putInt(valueAt(cell) + ADDRESS, address);
-    numbers.putInt(valueAt(cell) + STORED_LENGTH, length);
+    numbers.putInt(valueAt(cell) + STORED_HEADER, header);
   }
 
   /** {@link Slabs#NONE} if the value is in the cell. */
@@ -164,9 +169,9 @@ final class CopyCells {
     return numbers.getShort(cell * WORD_BYTES + KEY_LENGTH);
   }
 
-  int valueLength(int cell) {
+  int valueHeader(int cell) {
     return isLarge(cell)
-        ? numbers.getInt(valueAt(cell) + STORED_LENGTH)
+        ? numbers.getInt(valueAt(cell) + STORED_HEADER)
         : numbers.getShort(cell * WORD_BYTES + VALUE_LENGTH);
   }
 
@@ -198,7 +203,7 @@ final class CopyCells {
 
   void read(int cell, Copy into) {
     int at = cell * WORD_BYTES;
-    int length = valueLength(cell);
+    int length = valueHeader(cell);
     into.encodedVersion = numbers.getLong(at + VERSION);
     into.version = Math.max(0, into.encodedVersion);
     into.sinceNanos = numbers.getLong(at + SINCE);

@@ -2,7 +2,9 @@ package dev.rangefence.client.copies;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Raw;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +44,18 @@ public final class CopyShard {
     this.terms = terms;
   }
 
-  /** What a copy takes, apart from its slot. */
-  static int sizeBytes(int keyBytes, int valueBytes) {
-    int cellBytes = CopyCells.wordsFor(keyBytes, valueBytes) * CopyCells.WORD_BYTES;
-    boolean small = valueBytes <= CopyCells.MAX_SMALL_BYTES;
-    return cellBytes + cellBytes / GAP_SHARE + (small ? 0 : Slabs.sizeBytes(valueBytes));
+  /** What a copy takes, apart from its slot. See {@link Compression#header}. */
+  static int sizeBytes(int keyBytes, int valueHeader) {
+    int cellBytes = CopyCells.wordsFor(keyBytes, valueHeader) * CopyCells.WORD_BYTES;
+    boolean small = valueHeader <= CopyCells.MAX_SMALL_BYTES;
+    return cellBytes
+        + cellBytes / GAP_SHARE
+        + (small ? 0 : Slabs.sizeBytes(Compression.storedLength(valueHeader)));
   }
 
   int sizeBytes(int slot) {
     int cell = slots.cell(slot);
-    return sizeBytes(cells.keyLength(cell), cells.valueLength(cell));
+    return sizeBytes(cells.keyLength(cell), cells.valueHeader(cell));
   }
 
   /** Good until the loop's next change. Another thread may only guess by them. */
@@ -99,10 +103,11 @@ public final class CopyShard {
     }
     Bytes bytes = values.recent().find(value.serial());
     if (bytes == null) {
-      bytes = values.copyOut(value);
-      if (bytes == null || !lock.validate(stamp)) {
+      byte[] stored = values.copyOut(value);
+      if (stored == null || !lock.validate(stamp)) {
         return null;
       }
+      bytes = Compression.restore(value.header(), stored);
       values.recent().add(value.serial(), bytes);
     }
     return bytes;
@@ -147,6 +152,9 @@ public final class CopyShard {
         }
         seenCells.read(seenSlots.cell(slot), into);
         if (takeValue(into, onLoop, stamp) && lock.validate(stamp)) {
+          if (into.stored != null && !onLoop) {
+            Raw.array(into.keep()); // Expands it here, and not in a callback on the loop.
+          }
           if (unit > 0) {
             term.markUsed();
             seenSlots.countRead(slot, unit);
@@ -207,8 +215,9 @@ public final class CopyShard {
    * or none if the slabs cannot take its value.
    */
   public int add(Key key, long version, Payload value, long sinceNanos) {
-    growFor(CopyCells.wordsFor(key.length(), value.length()));
-    boolean large = value.length() > CopyCells.MAX_SMALL_BYTES;
+    int header = Compression.header(value);
+    growFor(CopyCells.wordsFor(key.length(), header));
+    boolean large = header > CopyCells.MAX_SMALL_BYTES;
     int address = large ? values.store(value) : Slabs.NONE; // Last of all that needs memory.
     if (large && address == Slabs.NONE) {
       return CopySlots.NONE;
@@ -218,10 +227,10 @@ public final class CopyShard {
       int cell = cells.add(key, version, value);
       cells.setSince(cell, sinceNanos);
       if (large) {
-        cells.setStored(cell, values.nextSerial(), address, value.length());
+        cells.setStored(cell, values.nextSerial(), address, header);
       }
       int slot = slots.vacancy(key.hashCode());
-      slots.fill(slot, key.hashCode(), cell, sizeBytes(key.length(), value.length()));
+      slots.fill(slot, key.hashCode(), cell, sizeBytes(key.length(), header));
       size++;
       return slot;
     } finally {

@@ -5,6 +5,7 @@ import static dev.rangefence.client.copies.Victims.worth;
 import dev.rangefence.client.Copies;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -301,8 +302,8 @@ public final class CopyTable {
   }
 
   /** False for most answers to keys with no copy, which then cost the table nothing. */
-  public boolean mayAdmit(int valueBytes, float earlierReads) {
-    int sizeBytes = CopyShard.sizeBytes(0, valueBytes);
+  public boolean mayAdmit(int valueHeader, float earlierReads) {
+    int sizeBytes = CopyShard.sizeBytes(0, valueHeader);
     if (hasRoom(sizeBytes, earlierReads)) {
       return true;
     }
@@ -361,7 +362,7 @@ public final class CopyTable {
 
   /** A key is judged by its earlier reads, since every candidate has just been read once. */
   private int admit(Key key, long version, Payload value, float earlier, long arrivedNanos) {
-    int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
+    int sizeBytes = CopyShard.sizeBytes(key.length(), Compression.header(value));
     if (!makeRoom(
         key,
         sizeBytes,
@@ -380,7 +381,7 @@ public final class CopyTable {
     readsPerVersion += (shard.slots().reads(slot) - readsPerVersion) / 4;
     float earlier = shard.slots().popularity(slot, popularity.unit());
     remove(shard, slot);
-    int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
+    int sizeBytes = CopyShard.sizeBytes(key.length(), Compression.header(value));
     if (!makeRoom(key, sizeBytes, earlier, worth(earlier, sizeBytes))) {
       popularity.remember(key.hashCode(), earlier);
       return CopySlots.NONE;

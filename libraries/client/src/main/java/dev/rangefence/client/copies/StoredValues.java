@@ -1,8 +1,10 @@
 package dev.rangefence.client.copies;
 
-import dev.rangefence.client.reads.ReadSet;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.protocol.LentBytes;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One table's values in the process's {@link Slabs}. The loop writes, and any thread reads. */
@@ -36,14 +38,17 @@ public final class StoredValues {
       into = pool.join();
       slabs = into;
     }
-    return into.store(ReadSet.view(value));
+    return into.store(
+        value instanceof LentBytes lent
+            ? lent.storedView()
+            : ByteBuffer.wrap(Compression.stored((Bytes) value)));
   }
 
   /** As {@link Slabs#read}, with null for a value that is gone. */
-  @Nullable Bytes copyOut(StoredValue value) {
+  byte @Nullable [] copyOut(StoredValue value) {
     byte[] bytes = new byte[value.length()];
     Slabs from = slabs;
-    return from != null && from.read(value.address(), bytes) ? Bytes.wrap(bytes) : null;
+    return from != null && from.read(value.address(), bytes) ? bytes : null;
   }
 
   /** Takes the address of a copy that has left its shard, which may be {@link Slabs#NONE}. */

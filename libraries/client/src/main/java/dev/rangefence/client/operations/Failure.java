@@ -24,7 +24,7 @@ public record Failure(Reason reason, String detail) {
           case LARGE -> Reason.TOO_LARGE;
           case OVERLOADED -> Reason.OVERLOADED;
           case FORBIDDEN, UNSUPPORTED -> Reason.DENIED;
-          case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR -> Reason.UNAVAILABLE;
+          case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR, DAMAGED -> Reason.UNAVAILABLE;
         };
     return new Failure(reason, server + ": " + refusal.description());
   }

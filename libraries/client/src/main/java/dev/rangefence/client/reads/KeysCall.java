@@ -13,6 +13,7 @@ import dev.rangefence.client.operations.Counters;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.reads.Reads.Want;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
@@ -377,7 +378,7 @@ public final class KeysCall extends Call {
     if (largeLength == 0) {
       connection.window().answered(value.length());
     }
-    counters.valueBytesReceived.add(value.length());
+    counters.valueBytesReceived.add(Compression.storedLength(Compression.header(value)));
     if (answers.kind(row) == AnswerBatch.Kind.DECLINED) {
       takeDeclined(want, answers, row);
       return;
@@ -477,7 +478,7 @@ public final class KeysCall extends Call {
     if (granted != null && !copied) {
       earlierReads = Math.max(earlierReads, copies.readsToGetIn()); // R5
     }
-    if (!copied && !copies.mayAdmit(value.length(), earlierReads)) {
+    if (!copied && !copies.mayAdmit(Compression.header(value), earlierReads)) {
       return false;
     }
     // R3: the only place where a copy gains a lease, in the order of the link's recalls.

@@ -9,6 +9,7 @@ import dev.rangefence.client.copies.PageNames;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.protocol.LentBytes;
 import java.nio.ByteBuffer;
@@ -308,8 +309,8 @@ public final class ReadSet {
   private static void show(ValueReader reader, int slot, long version, Payload value) {
     if (version == 0) {
       reader.missing(slot);
-    } else if (value instanceof Bytes own) {
-      reader.foundToKeep(slot, new Version(version), own);
+    } else if (value instanceof Bytes || Compression.isCompressed(value)) {
+      reader.foundToKeep(slot, new Version(version), onHeap(value));
     } else {
       LentValue.lend(reader, slot, version, view(value));
     }

@@ -281,7 +281,8 @@ public final class Reads {
                     want.refusals + 1,
                     !backup && server.equals(router.owner(key))));
       }
-      case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE -> want.query.fail(failure);
+      case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE, DAMAGED ->
+          want.query.fail(failure);
     }
   }
 

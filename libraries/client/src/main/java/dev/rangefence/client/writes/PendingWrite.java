@@ -397,7 +397,7 @@ public final class PendingWrite<T> extends Operation<T> {
           neededNanos = Math.max(neededNanos, (repliedNanos - sentNanos) * 3 / 2);
           context.retries.backOff(refusals++, PendingWrite.this::start);
         }
-        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE -> fail(failure);
+        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE, DAMAGED -> fail(failure);
       }
     }
 

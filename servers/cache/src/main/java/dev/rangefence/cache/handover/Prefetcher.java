@@ -11,6 +11,7 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -186,7 +187,8 @@ public final class Prefetcher {
       }
       long pageBytes = 0;
       for (Hint hint : page.hints()) {
-        pageBytes += (long) hint.key().length() + hint.value().length();
+        pageBytes +=
+            (long) hint.key().length() + Compression.storedLength(Compression.header(hint.value()));
       }
       bytes += pageBytes;
       shared.counters().add(Count.HANDOVER_BYTES, pageBytes);

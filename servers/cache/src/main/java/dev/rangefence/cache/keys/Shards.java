@@ -176,7 +176,15 @@ public final class Shards {
           onReply.accept(reply);
         };
     Shard shard = shards.get(numberOf(position));
-    Runnable begin = () -> shard.writes().accept(write, byLoader, counted);
+    Runnable begin =
+        () -> {
+          Request.Write storable = StorableWrites.of(write, shared.ownership().clusterVersion());
+          if (storable == null) {
+            counted.accept(refusal(Refusal.DAMAGED));
+          } else {
+            shard.writes().accept(storable, byLoader, counted);
+          }
+        };
     long rankNanos = sender.rankNanos(bytes, shared.clock().nanos());
     Runnable accept =
         () -> {

@@ -45,8 +45,10 @@ public final class Entries {
    * Takes memory only as entries arrive. There is one partition for each of {@code threads}.
    *
    * @param indexBytes how much of the limit the index may take, which is on the heap
+   * @param expands whether values are expanded on their way in, so that they can be read in place
    */
-  public Entries(long limitBytes, long indexBytes, List<? extends Executor> threads) {
+  public Entries(
+      long limitBytes, long indexBytes, List<? extends Executor> threads, boolean expands) {
     long shareBytes = limitBytes / threads.size();
     int segmentBytes =
         (int) Math.min(Index.MAX_SEGMENT_BYTES, Long.highestOneBit(shareBytes / MIN_SEGMENTS));
@@ -55,9 +57,14 @@ public final class Entries {
     pool = new SegmentPool(limitBytes, segmentBytes, pins, addressById);
     for (Executor thread : threads) {
       partitions.add(
-          new Partition(index, pool, indexBytes / Index.MAX_BYTES_PER_ENTRY, partitions, thread));
+          new Partition(
+              index, pool, indexBytes / Index.MAX_BYTES_PER_ENTRY, partitions, thread, expands));
     }
     memory = CLEANER.register(this, pool::close);
+  }
+
+  public Entries(long limitBytes, long indexBytes, List<? extends Executor> threads) {
+    this(limitBytes, indexBytes, threads, false);
   }
 
   /** Returns what {@link #unpin} needs. While any pin is held, evicted memory is not used again. */

@@ -9,6 +9,9 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.codec.ValueCodec;
+import dev.rangefence.core.internal.Compression;
+import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.protocol.AnswerBatch;
@@ -56,7 +59,7 @@ public final class Entry implements Payload.OffHeap {
 
   // After the key comes the answer as it is sent.
   private static final int VERSION = 0;
-  private static final int VALUE_LENGTH = 8;
+  private static final int VALUE_HEADER = 8;
   private static final int VALUE = 12;
 
   private final long address;
@@ -86,12 +89,13 @@ public final class Entry implements Payload.OffHeap {
     MEMORY.set(JAVA_INT_UNALIGNED, address + HASH, key.hashCode());
     MEMORY.set(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH, (short) key.length());
     MEMORY.set(WIRE_LONG, answerAddress() + VERSION, version.value());
-    MEMORY.set(WIRE_INT, answerAddress() + VALUE_LENGTH, value.length());
+    MEMORY.set(WIRE_INT, answerAddress() + VALUE_HEADER, Compression.header(value));
     MEMORY.set(JAVA_BYTE, address + REMOVED, (byte) 0);
     setTenureId(tenureId);
     setUses(uses);
     MemorySegment.copy(Raw.array(key), 0, MEMORY, JAVA_BYTE, address + KEY, key.length());
-    MemorySegment.copy(Raw.array(value), 0, MEMORY, JAVA_BYTE, valueAddress(), value.length());
+    byte[] stored = Compression.stored(value);
+    MemorySegment.copy(stored, 0, MEMORY, JAVA_BYTE, answerAddress() + VALUE, stored.length);
   }
 
   void copyFrom(Entry original) {
@@ -144,11 +148,19 @@ public final class Entry implements Payload.OffHeap {
 
   /** Returns null if the key has no value. */
   public @Nullable Bytes copyValue() {
-    return version().isAbsent() ? null : Bytes.wrap(value().toArray(JAVA_BYTE));
+    return version().isAbsent() ? null : copyValue(answerAddress());
   }
 
-  /** Where the value lies in the process's memory. */
+  private static Bytes copyValue(long answerAddress) {
+    int header = header(answerAddress);
+    return Compression.restore(
+        header,
+        MEMORY.asSlice(answerAddress + VALUE, Compression.storedLength(header)).toArray(JAVA_BYTE));
+  }
+
+  /** Where the value lies in the process's memory. A compressed one lies nowhere, and throws. */
   public long valueAddress() {
+    Invariant.check(!Compression.isMarked(header()), "only an expanded value is read in place");
     return answerAddress() + VALUE;
   }
 
@@ -157,9 +169,15 @@ public final class Entry implements Payload.OffHeap {
     return address + KEY + keyLength();
   }
 
-  /** Appends an entry's version, length and value, as an {@link AnswerBatch} has them. */
+  /** Appends an entry's version, header and value, as an {@link AnswerBatch} has them. */
   public static void writeAnswer(long answerAddress, ByteBuf out) {
-    write(answerAddress, VALUE + MEMORY.get(WIRE_INT, answerAddress + VALUE_LENGTH), out);
+    int header = header(answerAddress);
+    if (ValueCodec.mustExpand(header, out)) {
+      write(answerAddress, VALUE_HEADER, out);
+      ValueCodec.write(copyValue(answerAddress), out, ByteBuf::writeInt);
+    } else {
+      write(answerAddress, VALUE + Compression.storedLength(header), out);
+    }
   }
 
   /** The value where it lies, read-only. */
@@ -167,14 +185,34 @@ public final class Entry implements Payload.OffHeap {
     return MEMORY.asSlice(valueAddress(), length()).asReadOnly();
   }
 
+  /** The length of the value as it was written, which a compressed form begins with. */
   @Override
   public int length() {
-    return MEMORY.get(WIRE_INT, answerAddress() + VALUE_LENGTH);
+    int header = header();
+    return Compression.isMarked(header) ? MEMORY.get(WIRE_INT, answerAddress() + VALUE) : header;
+  }
+
+  @Override
+  public int header() {
+    return header(answerAddress());
+  }
+
+  private static int header(long answerAddress) {
+    return MEMORY.get(WIRE_INT, answerAddress + VALUE_HEADER);
   }
 
   @Override
   public void writeTo(ByteBuf out) {
-    write(valueAddress(), length(), out);
+    if (Compression.isMarked(header())) {
+      Raw.write(copyValue(answerAddress()), out);
+    } else {
+      writeStoredTo(out);
+    }
+  }
+
+  @Override
+  public void writeStoredTo(ByteBuf out) {
+    write(answerAddress() + VALUE, Compression.storedLength(header()), out);
   }
 
   private static void write(long from, int length, ByteBuf out) {
@@ -230,7 +268,7 @@ public final class Entry implements Payload.OffHeap {
   }
 
   int size() {
-    return size(keyLength(), length());
+    return size(keyLength(), Compression.storedLength(header()));
   }
 
   /** The key's {@link Key#hashCode}. */

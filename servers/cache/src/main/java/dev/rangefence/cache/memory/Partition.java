@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingInt;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Compression;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -44,6 +45,7 @@ public final class Partition {
   private final SegmentQueue probation = new SegmentQueue();
   private final SegmentQueue main = new SegmentQueue();
   private final SequencedSet<Segment> sparse = new LinkedHashSet<>();
+  private final boolean expands;
   private final Ghosts ghosts = new Ghosts();
   private final AtomicBoolean askedForRoom = new AtomicBoolean();
   private volatile Set<Key> announced = Set.of();
@@ -56,7 +58,14 @@ public final class Partition {
   /**
    * {@code all} are the partitions that share the pool and {@code maxEntries}, this one included.
    */
-  Partition(Index index, SegmentPool pool, long maxEntries, List<Partition> all, Executor thread) {
+  Partition(
+      Index index,
+      SegmentPool pool,
+      long maxEntries,
+      List<Partition> all,
+      Executor thread,
+      boolean expands) {
+    this.expands = expands;
     this.index = index;
     this.pool = pool;
     this.maxEntries = maxEntries;
@@ -85,8 +94,9 @@ public final class Partition {
   public void put(
       Key key, Version version, @Nullable Bytes value, long sinceNanos, long tenureId, int uses) {
     remove(key);
-    Bytes bytes = value == null ? Bytes.EMPTY : value;
-    int size = Entry.size(key.length(), bytes.length());
+    Bytes given = value == null ? Bytes.EMPTY : value;
+    Bytes bytes = expands ? Compression.expand(given) : given;
+    int size = Entry.size(key.length(), Compression.stored(bytes).length);
     if (size > pool.limitBytes() / 4 / all.size() || !index.hasPlaceFor(key) || !makeRoom(size)) {
       return;
     }

@@ -34,6 +34,15 @@ public final class CacheCommand extends MemberCommand {
       description = "The most to copy from a range's last owner (default: what fits in memory).")
   private long handoverBytes = CacheSettings.defaults().handoverBytes();
 
+  @Option(
+      names = "--compression",
+      arity = "1",
+      paramLabel = "BOOLEAN",
+      description =
+          "Whether to compress the values that it reads from PostgreSQL (default:"
+              + " ${DEFAULT-VALUE}).")
+  private boolean compression = true;
+
   public CacheCommand() {
     super(Role.CACHE, 7200);
   }
@@ -50,7 +59,8 @@ public final class CacheCommand extends MemberCommand {
         bytes -> bytes + new CacheSettings(bytes, 1, handoverBytes).heapBytes(0));
     HeapLimit.aimFor(settings.heapBytes(0));
     return process -> {
-      CacheNode node = CacheNode.start(process.host(), settings, () -> store.open(process.host()));
+      CacheNode node =
+          CacheNode.start(process.host(), settings, () -> store.open(process.host(), compression));
       node.watchHeapNeed(HeapLimit::aimFor);
       return node;
     };

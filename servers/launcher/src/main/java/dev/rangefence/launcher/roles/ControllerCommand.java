@@ -99,7 +99,7 @@ public final class ControllerCommand extends MemberCommand {
                 (_, request) -> completedFuture(withoutStorage(request)));
       }
       return ControllerNode.start(
-          host, state, settings, store.isDatabase() ? null : placement, store.open(host));
+          host, state, settings, store.isDatabase() ? null : placement, store.open(host, false));
     };
   }
 

@@ -36,7 +36,7 @@ final class StoreOption {
     StoreAddress.check(url);
   }
 
-  Store.Opener open(Host host) {
+  Store.Opener open(Host host, boolean compressReads) {
     if (url == null) {
       return ReplicatedStore.opener(host.network(), host.controllers());
     }
@@ -47,6 +47,7 @@ final class StoreOption {
       } else {
         storage.startOrAwait(host.security().enabled());
       }
+      storage.compressReads(compressReads);
       return storage;
     } catch (UnfitDatabaseException e) {
       throw new StartupException(String.valueOf(e.getMessage()), e);

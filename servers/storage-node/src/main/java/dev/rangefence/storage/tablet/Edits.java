@@ -5,11 +5,10 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
-import dev.rangefence.core.internal.Raw;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Rows.Head;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,14 +72,15 @@ final class Edits {
       return value == null && head.isTombstone();
     }
     Pending latest = pending.get(change.key());
-    return latest == null
-        ? Arrays.equals(Raw.array(value), engine.get(Rows.row(Rows.VALUE, change.key())))
-        : value.equals(latest.value());
+    return value.equals(
+        latest == null
+            ? head.valueOf(engine.get(Rows.row(Rows.VALUE, change.key())))
+            : latest.value());
   }
 
   /** Replaces a record, and returns by how many bytes that grows its tablet. */
   long put(Key key, Version version, @Nullable Bytes value) {
-    Head head = new Head(version, value == null ? -1 : value.length());
+    Head head = new Head(version, value == null ? -1 : Compression.header(value));
     Head old = replace(key, head, value);
     return head.bytes(key) - (old == null ? 0 : old.bytes(key));
   }
@@ -145,7 +145,7 @@ final class Edits {
       put(Rows.row(Rows.HEAD, key), encoded);
       put(
           Rows.row(bodyOf(head), key),
-          record.value() == null ? encoded : Raw.array(record.value()));
+          record.value() == null ? encoded : Compression.stored(record.value()));
     }
     Head stored = record.stored();
     if (stored != null && (head == null || bodyOf(stored) != bodyOf(head))) {

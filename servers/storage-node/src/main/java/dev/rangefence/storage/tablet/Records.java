@@ -15,8 +15,6 @@ import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -240,12 +238,9 @@ public final class Records implements AutoCloseable {
     if (head.isTombstone()) {
       return null;
     }
-    byte[] value = view.get(Rows.row(Rows.VALUE, key));
-    if (value == null || value.length != head.length()) {
-      throw new UncheckedIOException(new IOException("a record has lost its value"));
-    }
-    valueBytesRead += value.length;
-    return Bytes.wrap(value);
+    Bytes value = head.valueOf(view.get(Rows.row(Rows.VALUE, key)));
+    valueBytesRead += value.length();
+    return value;
   }
 
   private static final class Filling {

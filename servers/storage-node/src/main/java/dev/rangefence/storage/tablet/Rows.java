@@ -1,11 +1,15 @@
 package dev.rangefence.storage.tablet;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.store.Cursor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +45,10 @@ final class Rows {
 
   private static final int PREFIX_BYTES = 1 + Long.BYTES;
 
-  /** A record's version, and the length of its value, which is -1 for a tombstone. */
-  record Head(Version version, int length) {
+  /**
+   * A record's version, and its value's {@link Compression#header}, which is -1 for a tombstone.
+   */
+  record Head(Version version, int header) {
     private static final Codec<Head> FORM = Codec.of(Head.class);
 
     static @Nullable Head decodeOrNull(byte @Nullable [] row) {
@@ -58,12 +64,20 @@ final class Rows {
     }
 
     boolean isTombstone() {
-      return length < 0;
+      return header < 0;
+    }
+
+    /** The value, from its row. */
+    Bytes valueOf(byte @Nullable [] row) {
+      if (row == null || row.length != Compression.storedLength(header)) {
+        throw new UncheckedIOException(new IOException("a record has lost its value"));
+      }
+      return Compression.restore(header, row);
     }
 
     /** What the record adds to its tablet's size. */
     long bytes(Key key) {
-      return (long) key.length() + Math.max(0, length);
+      return (long) key.length() + (isTombstone() ? 0 : Compression.storedLength(header));
     }
   }
 

@@ -58,7 +58,7 @@ final class EditsTest {
       assertThat(Head.decodeOrNull(engine.get(Rows.row(Rows.HEAD, key)))).isEqualTo(head);
       assertThat(Head.decodeOrNull(engine.get(Rows.row(Rows.TOMBSTONE, key))))
           .isEqualTo(deleted ? head : null);
-      assertThat(value == null ? -1 : value.length).isEqualTo(head == null ? -1 : head.length());
+      assertThat(value == null ? -1 : value.length).isEqualTo(head == null ? -1 : head.header());
     }
   }
 

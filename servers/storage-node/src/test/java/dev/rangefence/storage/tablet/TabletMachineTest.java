@@ -8,6 +8,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.storage.StorageFaults;
@@ -277,6 +278,24 @@ final class TabletMachineTest {
     Install install =
         new Install(Interval.at(KEY.position()), new Guard(new Token(token), new HolderId(1)));
     return apply(machine, new Changes(List.of(), List.of(install))).replies().getFirst();
+  }
+
+  @Test
+  void aCompressedValueIsStoredSoAndItsResendMayComeInEitherForm() {
+    Bytes plain = Bytes.utf8("y".repeat(20_000));
+    Bytes compressed = Compression.compress(plain);
+
+    assertThat(write(one, 5, 2, compressed)).isEqualTo(APPLIED);
+    assertThat(write(one, 5, 2, plain)).isEqualTo(APPLIED);
+    assertThat(write(one, 5, 2, Compression.compress(Bytes.utf8("x".repeat(20_000)))))
+        .isNotEqualTo(APPLIED);
+    try (Records records = one.records()) {
+      assertThat(records.read(KEY).value()).isEqualTo(plain).matches(Compression::isCompressed);
+      assertThat(records.cut(Interval.ALL))
+          .matches(cut -> cut.lowerBytes() + cut.upperBytes() < 200);
+    }
+    assertThat(write(one, 5, 3, plain)).isEqualTo(APPLIED);
+    assertThat(write(one, 5, 3, compressed)).isEqualTo(APPLIED);
   }
 
   private static Reply write(

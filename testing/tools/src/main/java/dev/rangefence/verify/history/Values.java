@@ -9,19 +9,27 @@ import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 
 /**
- * Values that name the write that made them: an id, incompressible filler, and a checksum of both
- * and of the key. Damaged bytes, or those of another key, are therefore told from any real value.
+ * Values that name the write that made them: an id, filler, and a checksum of both and of the key.
+ * The filler of one id in four can be compressed to half, and the others not at all. Damaged bytes,
+ * or those of another key, are therefore told from any real value.
  */
 public final class Values {
   public static final long NONE = 0;
   public static final long GARBLED = -1;
   public static final int MIN_BYTES = Long.BYTES + Integer.BYTES;
 
+  private static final int RUN_BYTES = 32;
+
   private Values() {}
 
   public static Bytes make(Key key, long id, int bytes) {
     byte[] array = new byte[Math.max(bytes, MIN_BYTES)];
     new SplittableRandom(id).nextBytes(array);
+    if (id % 4 == 0) {
+      for (int at = 0; at + 2 * RUN_BYTES <= array.length; at += 2 * RUN_BYTES) {
+        System.arraycopy(array, at, array, at + RUN_BYTES, RUN_BYTES);
+      }
+    }
     ByteBuffer buffer = ByteBuffer.wrap(array).putLong(id);
     buffer.putInt(array.length - Integer.BYTES, checksum(key, array));
     return Bytes.wrap(array);
