@@ -1,6 +1,16 @@
-"""Reads a folder of backups by the format in docs/backups.md."""
+"""Reads a folder of backups by the format in docs/internals/backups.md."""
+import ctypes
 import json
 import struct
+
+COMPRESSED = 1 << 30
+
+
+def expand(form: bytes) -> bytes:
+    value = ctypes.create_string_buffer(int.from_bytes(form[:4], "big"))
+    if ctypes.CDLL("liblz4.so.1").LZ4_decompress_safe(form[4:], value, len(form) - 4, len(value)) != len(value):
+        raise ValueError("a compressed value is damaged")
+    return value.raw
 
 
 def changes(folder, layer):
@@ -8,9 +18,10 @@ def changes(folder, layer):
     at = value_at = 0
     while at < len(keys):
         end = at + 2 + int.from_bytes(keys[at:at + 2], "big")
-        version, size = struct.unpack_from(">QI", keys, end)
-        yield keys[at + 2:end], version, values[value_at:value_at + size]
-        at, value_at = end + 12, value_at + size
+        version, header = struct.unpack_from(">QI", keys, end)
+        stored = values[value_at:value_at + (header & ~COMPRESSED)]
+        yield keys[at + 2:end], version, expand(stored) if header & COMPRESSED else stored
+        at, value_at = end + 12, value_at + len(stored)
 
 
 def read(folder, number):

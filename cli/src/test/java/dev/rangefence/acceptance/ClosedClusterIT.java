@@ -1,7 +1,6 @@
 package dev.rangefence.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,15 +12,16 @@ import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.Loader;
+import dev.rangefence.load.ReadBack;
 import dev.rangefence.node.PortClaim;
 import java.io.IOException;
 import java.io.Writer;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -67,7 +67,7 @@ final class ClosedClusterIT {
             .readTimeout(Duration.ofMinutes(1))
             .writeTimeout(Duration.ofMinutes(1))
             .build();
-    new Loader(cluster.admin(), client, source).begin().join();
+    new Loader(cluster.admin(), client, source, 1).begin().join();
     client.putAsync(ADA, EDITOR).join();
     return client;
   }
@@ -128,27 +128,22 @@ final class ClosedClusterIT {
     try (RangefenceClient client = loadAda("a file")) {
       Contents written = new Contents();
       written.add(ADA, EDITOR);
-      RangefenceClient losing =
-          (RangefenceClient)
-              Proxy.newProxyInstance(
-                  Thread.currentThread().getContextClassLoader(),
-                  new Class<?>[] {RangefenceClient.class},
-                  (_, method, arguments) ->
-                      method.getName().equals("scan")
-                          ? client
-                              .scan((Key) arguments[0])
-                              .thenCompose(page ->
-                                  page.resumeAfter() != null
-                                      ? completedFuture(page)
-                                      : client
-                                          .deleteAsync(ADA)
-                                          .thenCompose(
-                                              _ -> client.deleteAsync(Loading.MARKS.getLast()))
-                                          .thenApply(_ -> page))
-                          : method.invoke(client, arguments));
+      Loader loader = new Loader(cluster.admin(), client, "a file", 1);
+      loader.claim(0, "").join();
 
-      assertThatThrownBy(new Loader(cluster.admin(), losing, "a file").finish(written)::join)
-          .hasMessageContaining("lost");
+      loader
+          .seal(
+              0,
+              "",
+              () ->
+                  ReadBack.requireExactly(client, List.of(Interval.ALL), written, Runnable::run)
+                      .thenCompose(_ -> client.deleteAsync(ADA))
+                      .thenCompose(_ -> client.deleteAsync(Loader.receiptOf(0))))
+          .join();
+
+      assertThat(loader.openIfWhole().join()).containsExactly(0);
+      client.deleteAsync(Loading.MARKS.getLast()).join();
+      assertThatThrownBy(loader.openIfWhole()::join).hasMessageContaining("lost");
       cli.run("get", "ada").fails(3, "closed");
     }
   }

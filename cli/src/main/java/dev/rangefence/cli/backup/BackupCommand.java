@@ -3,7 +3,6 @@ package dev.rangefence.cli.backup;
 import dev.rangefence.cli.common.ClosedCluster;
 import dev.rangefence.cli.common.LostTablets;
 import dev.rangefence.cli.common.TargetedCommand;
-import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.internal.Backoff;
@@ -15,12 +14,14 @@ import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageOverview;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Parameters;
  */
 @Command(name = "backup", description = "Save every key as of one instant, or what has changed.")
 public final class BackupCommand extends TargetedCommand {
-  private static final int MAX_THREADS = 64;
+  private static final Duration LOOKING_PAUSE = Duration.ofMillis(100);
 
   @Parameters(paramLabel = "DIR", description = "The folder of this cluster's backups.")
   private Path path;
@@ -57,6 +58,9 @@ public final class BackupCommand extends TargetedCommand {
       description = "Leave out storage groups that have no leader, and mark the backup so.")
   private boolean withoutMissing;
 
+  @Option(names = "--join", description = "Help the backup that another process is writing to DIR.")
+  private boolean join;
+
   @Override
   protected void run() throws IOException {
     if (bytesPerSecond <= 0) {
@@ -64,6 +68,10 @@ public final class BackupCommand extends TargetedCommand {
     }
     BackupFolder folder = new BackupFolder(path);
     ClosedCluster.refuse(target.admin());
+    if (join) {
+      help(folder);
+      return;
+    }
     if (target.storage().overview().join().groups().isEmpty()) {
       throw new CommandFailure(
           Exit.REFUSED,
@@ -78,6 +86,34 @@ public final class BackupCommand extends TargetedCommand {
         tellCluster(manifest);
       }
     }
+  }
+
+  /** The leading process may take a new instant, and this one then follows it. */
+  private void help(BackupFolder folder) throws IOException {
+    Set<Long> tried = new HashSet<>();
+    Duration waited = Duration.ZERO;
+    while (waited.compareTo(timeout) <= 0) {
+      int number = Files.exists(path) ? folder.numbers().stream().reduce(0, Math::max) : 0;
+      ClusterView.Ticket ticket = folder.offeredView(number).orElse(null);
+      if (ticket != null && tried.add(ticket.id())) {
+        ClusterView view =
+            ClusterView.join(target.access().network(), target.access().loop(), ticket);
+        try (ViewCopy copy =
+            new ViewCopy(folder, number, ticket, new PacedSource(view, bytesPerSecond))) {
+          System.out.printf(
+              "copied %d parts of backup %d, which its first process will end%n",
+              copy.help(), number);
+          return;
+        } catch (StorageAdminException | CompletionException e) {
+          System.err.println(
+              "waiting for a new instant, since " + StorageAdminException.in(e).why());
+          waited = Duration.ZERO;
+        }
+      }
+      Waiting.sleep(LOOKING_PAUSE);
+      waited = waited.plus(LOOKING_PAUSE);
+    }
+    throw new CommandFailure(Exit.REFUSED, "there is no backup to join in " + folder);
   }
 
   /** The backup is whole either way, so a failure here is not the command's. */
@@ -120,18 +156,11 @@ public final class BackupCommand extends TargetedCommand {
     System.err.println("writes waited for at most " + (view.pause().toMillis() + 1) + " ms");
     long openedNanos = System.nanoTime();
     PacedSource source = new PacedSource(view, bytesPerSecond);
-    Progress progress = new Progress("backed up", 0);
-    AtomicInteger done = new AtomicInteger();
     try {
       draft.begin();
-      Parts.forEach(
-          Math.min(MAX_THREADS, 2 * PacedSource.READS_PER_GROUP * overview.groups().size()),
-          index -> {
-            PartCopier copier = new PartCopier(source, draft.folder, draft.number, index, progress);
-            draft.replace(index, copier.copyOver(draft.part(index)));
-            progress.setPercent(100 * done.incrementAndGet() / Manifest.PARTS.size());
-          });
-      progress.report();
+      try (ViewCopy copy = new ViewCopy(draft.folder, draft.number, view.ticket(), source)) {
+        copy.lead(draft);
+      }
       return draft.finish(instant, view.missing());
     } finally {
       stall.noteAnswers(openedNanos, source.activeNanos());

@@ -10,12 +10,15 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.rangefence.cli.backup.Manifest.Checksummed;
+import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.store.backup.ClusterView;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
@@ -35,6 +38,7 @@ import java.util.function.Predicate;
 final class BackupFolder {
   private static final String MANIFEST = "manifest.json";
   private static final String DRAFT = "draft.json";
+  private static final String TICKET = "view.json";
   private static final String LOCK = "lock";
   private static final ObjectMapper JSON =
       JsonMapper.builder()
@@ -141,6 +145,44 @@ final class BackupFolder {
     write(number, DRAFT, draft);
   }
 
+  /** Byte N of it stands for part N. A process must open it only once. */
+  FileChannel openPartLocks() throws IOException {
+    return FileChannel.open(root.resolve("parts." + LOCK), CREATE, WRITE);
+  }
+
+  void offerView(int number, ClusterView.Ticket ticket) throws IOException {
+    write(number, TICKET, ticket);
+  }
+
+  void withdrawView(int number) throws IOException {
+    Files.deleteIfExists(folderOf(number).resolve(TICKET));
+  }
+
+  Optional<ClusterView.Ticket> offeredView(int number) throws IOException {
+    try {
+      byte[] text = Files.readAllBytes(folderOf(number).resolve(TICKET));
+      return Optional.of(JSON.readValue(text, ClusterView.Ticket.class));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Hands a part that a helper has copied to the process that keeps the view. */
+  void savePart(int number, long view, int index, Part part) throws IOException {
+    write(number, partName(view, index), part);
+  }
+
+  Optional<Part> savedPart(int number, long view, int index) throws IOException {
+    Path file = folderOf(number).resolve(partName(view, index));
+    return Files.exists(file)
+        ? Optional.of(JSON.treeToValue(addDefaults(JSON.readTree(file.toFile())), Part.class))
+        : Optional.empty();
+  }
+
+  private static String partName(long view, int index) {
+    return String.format(Locale.ROOT, "%03d-%x.part", index, view);
+  }
+
   void finish(int number, Manifest manifest) throws IOException {
     deleteLeftovers(number, manifest);
     write(number, MANIFEST, manifest);
@@ -158,7 +200,7 @@ final class BackupFolder {
             .map(file -> root.resolve(file.file()))
             .toList();
     for (Path file : Folders.list(folderOf(number))) {
-      if (file.toString().matches(".*\\.(keys|values)") && !needed.contains(file)) {
+      if (file.toString().matches(".*\\.(keys|values|part)") && !needed.contains(file)) {
         Files.delete(file);
       }
     }
@@ -222,20 +264,27 @@ final class BackupFolder {
         throw new DamagedBackup(file, "is not a manifest");
       } else if (tree.path("format").asInt() > Manifest.FORMAT) {
         throw new IOException(file + " is in a later format than this release reads");
-      } else if (tree.path("format").asInt() == 1) {
+      } else if (tree.path("format").asInt() != 2 && !fields.has("missing")) {
         fields.putArray("missing");
       }
+      fields.path("parts").forEach(BackupFolder::addDefaults);
       return Optional.of(JSON.treeToValue(tree, Manifest.class));
     } catch (JsonProcessingException e) {
       throw new DamagedBackup(file, "is not a manifest", e);
     }
   }
 
-  private void write(int number, String name, Manifest manifest) throws IOException {
+  private static JsonNode addDefaults(JsonNode part) {
+    return part instanceof ObjectNode fields && !fields.has("compressed")
+        ? fields.put("compressed", false)
+        : part;
+  }
+
+  private void write(int number, String name, Object content) throws IOException {
     Path folder = folderOf(number);
     Folders.create(folder);
     Path next = folder.resolve(name + ".new");
-    Folders.sync(Files.write(next, JSON.writeValueAsBytes(manifest)));
+    Folders.sync(Files.write(next, JSON.writeValueAsBytes(content)));
     Folders.sync(folder); // The layers' names must last before anything refers to them.
     Folders.rename(next, folder.resolve(name));
   }

@@ -1,6 +1,7 @@
 package dev.rangefence.cli.backup;
 
 import dev.rangefence.cli.backup.Manifest.Part;
+import dev.rangefence.cli.data.Share;
 import dev.rangefence.core.Interval;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,7 +38,8 @@ final class Draft {
    * afresh. That may take hours, so it comes before the backup has its instant.
    */
   void dropDamagedParts() throws IOException {
-    Parts.forEach(
+    Share.ALL.forEach(
+        Manifest.PARTS.size(),
         CHECKING_THREADS,
         index -> {
           try {
@@ -57,6 +59,7 @@ final class Draft {
 
   /** Makes its folder. A run that is refused before this leaves no unfinished backup behind. */
   synchronized void begin() throws IOException {
+    folder.withdrawView(number); // Of a run that was killed.
     folder.deleteLeftovers(number, unfinished()); // They may have filled the disk.
     folder.saveDraft(number, unfinished());
   }

@@ -2,7 +2,9 @@ package dev.rangefence.cli.backup;
 
 import dev.rangefence.cli.backup.Manifest.Checksummed;
 import dev.rangefence.cli.backup.Manifest.Layer;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.store.Stored;
 import java.io.BufferedOutputStream;
@@ -16,7 +18,8 @@ import java.util.HexFormat;
 
 /**
  * Writes one layer. For each key, the first file has its length in 2 bytes, the key, its version in
- * 8 and its value's length in 4, all big-endian. Version 0 says that the key was deleted.
+ * 8 and its value's {@link Compression#header} in 4, all big-endian. Version 0 says that the key
+ * was deleted.
  */
 final class LayerWriter implements Closeable {
   /** What the first file has for a key, besides the key. */
@@ -59,12 +62,12 @@ final class LayerWriter implements Closeable {
 
   /** Call it in the order of the keys. */
   void add(Key key, Stored stored) throws IOException {
-    byte[] value = stored.value() == null ? new byte[0] : Raw.array(stored.value());
+    Bytes value = stored.value() == null ? Bytes.EMPTY : stored.value();
     keys.data.writeShort(key.length());
     keys.data.write(Raw.array(key));
     keys.data.writeLong(stored.version().value());
-    keys.data.writeInt(value.length);
-    values.data.write(value);
+    keys.data.writeInt(Compression.header(value));
+    values.data.write(Compression.stored(value));
   }
 
   Layer finish() throws IOException {

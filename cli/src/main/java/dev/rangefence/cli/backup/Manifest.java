@@ -8,6 +8,7 @@ import dev.rangefence.store.directory.Reconciliation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * What one backup consists of. Positions are cut into a fixed number of parts, and each part is a
@@ -23,8 +24,11 @@ record Manifest(
     String instant,
     List<Part> parts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> missing) {
-  /** Only a backup with missing positions has it, so that an earlier release refuses just those. */
-  static final int FORMAT = 2;
+  /**
+   * Format 2 adds missing positions, and 3 compressed values. A backup has the lowest that will do,
+   * so that an earlier release refuses only what it could not read.
+   */
+  static final int FORMAT = 3;
 
   static final List<Interval> PARTS = Interval.ALL.divide(256);
 
@@ -32,11 +36,22 @@ record Manifest(
    * One interval of positions.
    *
    * @param keys the keys that have a value
-   * @param bytes their keys' and values' bytes
+   * @param bytes their keys' and values' bytes, as they are stored
    * @param layers oldest first
+   * @param compressed whether any value is
    */
-  record Part(long keys, long bytes, List<Layer> layers) {
-    static final Part EMPTY = new Part(0, 0, List.of());
+  record Part(
+      long keys,
+      long bytes,
+      List<Layer> layers,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compressed) {
+    static final Part EMPTY = new Part(0, 0, List.of(), false);
+
+    /** Of its files' contents. */
+    String hash() {
+      return DigestUtils.sha256Hex(
+          layers.stream().map(it -> it.keys().sha256() + it.values().sha256()).toList().toString());
+    }
   }
 
   /** The keys that changed, in the order of a scan, and their values, back to back. */
@@ -60,7 +75,9 @@ record Manifest(
   }
 
   static Manifest of(String clusterId, String instant, List<Part> parts, List<Interval> missing) {
-    return new Manifest(missing.isEmpty() ? 1 : FORMAT, clusterId, instant, parts, missing);
+    int plain = missing.isEmpty() ? 1 : 2;
+    int format = parts.stream().anyMatch(Part::compressed) ? FORMAT : plain;
+    return new Manifest(format, clusterId, instant, parts, missing);
   }
 
   long keys() {

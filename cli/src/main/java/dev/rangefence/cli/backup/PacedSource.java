@@ -2,6 +2,7 @@ package dev.rangefence.cli.backup;
 
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
@@ -54,7 +55,8 @@ final class PacedSource implements PartCopier.Source {
         () -> view.values(keys),
         values ->
             values.stream()
-                .mapToLong(it -> KEY_COST_BYTES + Objects.requireNonNull(it.value()).length())
+                .mapToLong(it ->
+                    KEY_COST_BYTES + Compression.stored(Objects.requireNonNull(it.value())).length)
                 .sum());
   }
 

@@ -3,7 +3,9 @@ package dev.rangefence.cli.backup;
 import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.data.Progress;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
@@ -38,6 +40,7 @@ final class PartCopier {
   private @Nullable LayerWriter writer;
   private long keys;
   private long bytes;
+  private boolean compressed;
 
   PartCopier(Source source, BackupFolder folder, int number, int part, Progress progress) {
     this.source = source;
@@ -49,6 +52,7 @@ final class PartCopier {
 
   Part copyOver(Part earlier) throws IOException {
     List<Layer> layers = new ArrayList<>(isWorthKeeping(earlier) ? earlier.layers() : List.of());
+    compressed = earlier.compressed() && !layers.isEmpty();
     try (PartReader old = new PartReader(folder, List.copyOf(layers))) {
       compare(old);
       if (writer != null) {
@@ -59,7 +63,7 @@ final class PartCopier {
         writer.close();
       }
     }
-    return new Part(keys, bytes, layers);
+    return new Part(keys, bytes, layers, compressed);
   }
 
   /** Starting afresh now and then keeps a restore's work within about twice the data. */
@@ -102,12 +106,19 @@ final class PartCopier {
         }
       }
       writeInOrder(deleted);
+      progress.advance(shareLeft(cursor) - shareLeft(page.next()));
       cursor = page.next();
     }
     while (had != null) {
       write(had.key(), Stored.ABSENT);
       had = old.next();
     }
+  }
+
+  /** Of all positions. */
+  private static double shareLeft(@Nullable Cursor cursor) {
+    Interval left = cursor == null ? new Interval(0, 0) : cursor.interval();
+    return (left.last() - left.first()) / 0x1p64;
   }
 
   private void noteDeleted(Key key, List<Key> deleted) throws IOException {
@@ -129,7 +140,9 @@ final class PartCopier {
           write(deleted.get(passed), Stored.ABSENT);
         }
         write(key, stored);
-        int length = Objects.requireNonNull(stored.value()).length();
+        int header = Compression.header(Objects.requireNonNull(stored.value()));
+        int length = Compression.storedLength(header);
+        compressed |= Compression.isMarked(header);
         count((long) key.length() + length, length);
       }
     }

@@ -4,6 +4,7 @@ import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Compression;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -20,9 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** Reads a part's keys in order, each from the newest layer that has it. Check its files first. */
 final class PartReader implements Closeable {
   /** A key, and where its value lies. */
-  record Entry(Key key, Version version, int layer, long offset, int length) {
+  record Entry(Key key, Version version, int layer, long offset, int header) {
+    /** What the value takes in its file. */
+    int length() {
+      return Compression.storedLength(header);
+    }
+
     long bytes() {
-      return (long) key.length() + length;
+      return (long) key.length() + length();
     }
   }
 
@@ -69,7 +75,7 @@ final class PartReader implements Closeable {
     byte[] value = new byte[entry.length()];
     values.get(entry.layer()).seek(entry.offset());
     values.get(entry.layer()).readFully(value);
-    return Bytes.wrap(value);
+    return Compression.restore(entry.header(), value);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.Load;
 import dev.rangefence.cli.data.Progress;
+import dev.rangefence.cli.data.Share;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.store.directory.Reconciliation;
@@ -20,7 +21,8 @@ import picocli.CommandLine.Parameters;
 /** Checks every file before it founds the cluster. See {@link Load} for the rest. */
 @Command(name = "restore", description = "Found a cluster on empty nodes, from a backup.")
 public final class RestoreCommand extends TargetedCommand {
-  private static final int THREADS = 8;
+  private static final int CHECKING_THREADS =
+      Math.max(8, Runtime.getRuntime().availableProcessors());
 
   @Parameters(
       paramLabel = "DIR",
@@ -56,9 +58,21 @@ public final class RestoreCommand extends TargetedCommand {
           "Open a cluster whose restore or import stopped. The missing keys read as absent.")
   private boolean abandon;
 
+  @Option(
+      names = "--share",
+      paramLabel = "K/N",
+      converter = Share.Converter.class,
+      description = "Be the Kth of N processes that divide the work among them.")
+  private Share share = Share.ALL;
+
   @Override
   protected void run() throws IOException {
-    if (abandon && path == null && !checkOnly && !resume && chosen == null) {
+    if (abandon
+        && path == null
+        && !checkOnly
+        && !resume
+        && chosen == null
+        && share.equals(Share.ALL)) {
       abandon();
     } else if (!abandon && path != null) {
       use(new BackupFolder(path));
@@ -81,10 +95,11 @@ public final class RestoreCommand extends TargetedCommand {
       requireEveryPosition(folder, number, manifest);
       if (checkOnly) {
         check(folder, manifest);
-      } else {
-        restore(folder, number, manifest);
+        String which = share.equals(Share.ALL) ? "" : "share " + share + " of ";
+        System.out.println("checked " + which + manifest.describe(number));
+      } else if (restore(folder, number, manifest)) {
+        System.out.println("restored " + manifest.describe(number));
       }
-      System.out.println((checkOnly ? "checked " : "restored ") + manifest.describe(number));
     } catch (DamagedBackup damage) {
       throw new CommandFailure(
           checkOnly ? Exit.NO : Exit.REFUSED, String.valueOf(damage.getMessage()), damage);
@@ -135,14 +150,21 @@ public final class RestoreCommand extends TargetedCommand {
     }
   }
 
-  private static void check(BackupFolder folder, Manifest manifest) throws IOException {
+  private long ownKeys(Manifest manifest) {
+    return share.pieces(Manifest.PARTS.size()).stream()
+        .mapToLong(it -> manifest.parts().get(it).keys())
+        .sum();
+  }
+
+  private void check(BackupFolder folder, Manifest manifest) throws IOException {
     for (Layer layer : manifest.layers()) {
       folder.checkSize(layer.keys());
       folder.checkSize(layer.values());
     }
-    Progress progress = new Progress("checked", manifest.keys());
-    Parts.forEach(
-        THREADS,
+    Progress progress = new Progress("checked", ownKeys(manifest));
+    share.forEach(
+        Manifest.PARTS.size(),
+        CHECKING_THREADS,
         index -> {
           Part part = manifest.parts().get(index);
           for (Layer layer : part.layers()) {
@@ -165,7 +187,7 @@ public final class RestoreCommand extends TargetedCommand {
     progress.report();
   }
 
-  private void restore(BackupFolder folder, int number, Manifest manifest) throws IOException {
+  private boolean restore(BackupFolder folder, int number, Manifest manifest) throws IOException {
     int last = folder.lastWhole(_ -> true).orElseThrow();
     if (Load.isTooLate(target)) {
       throw new CommandFailure(
@@ -176,25 +198,37 @@ public final class RestoreCommand extends TargetedCommand {
     }
     requireNoDoubtOfChoice(folder, number, manifest);
     check(folder, manifest);
-    Load.run(
+    String source =
+        "the backup of cluster %s as of %s".formatted(manifest.clusterId(), manifest.instant());
+    if (!Load.run(
         target,
         timeout,
-        "the backup of cluster %s as of %s".formatted(manifest.clusterId(), manifest.instant()),
-        new Progress("restored", manifest.keys()),
-        load -> Parts.forEach(THREADS, index -> write(folder, manifest.parts().get(index), load)));
+        new Load.Plan(source, Manifest.PARTS.size(), share),
+        new Progress("restored", ownKeys(manifest)),
+        (load, index) -> write(folder, manifest.parts().get(index), load, index))) {
+      return false;
+    }
     try {
       folder.noteRestored(target.access().clusterId().orElseThrow(), last);
     } catch (IOException readOnly) {
       System.err.println("this cluster's backups need a new folder: cannot write to " + folder);
     }
+    return true;
   }
 
-  private static void write(BackupFolder folder, Part part, Load load) throws IOException {
-    try (PartReader reader = new PartReader(folder, part.layers());
-        Load.Writer writer = load.writer()) {
-      for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
-        writer.put(entry.key(), reader.valueOf(entry));
-      }
-    }
+  private static void write(BackupFolder folder, Part part, Load load, int index)
+      throws IOException {
+    load.piece(
+        index,
+        "a backup whose part %d has the hash %s".formatted(index, part.hash()),
+        part.keys(),
+        Manifest.PARTS.get(index),
+        taker -> {
+          try (PartReader reader = new PartReader(folder, part.layers())) {
+            for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
+              taker.accept(entry.key(), reader.valueOf(entry));
+            }
+          }
+        });
   }
 }

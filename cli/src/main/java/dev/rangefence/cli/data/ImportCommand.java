@@ -1,5 +1,6 @@
 package dev.rangefence.cli.data;
 
+import static dev.rangefence.cli.data.ImportFile.NOTHING_WRITTEN;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,19 +15,16 @@ import dev.rangefence.client.WriteException;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
-import dev.rangefence.load.Contents;
+import dev.rangefence.load.Loader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.HexFormat;
-import java.util.function.Consumer;
+import java.util.List;
 import java.util.function.Predicate;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,16 +41,14 @@ import picocli.CommandLine.Parameters;
     description =
         "Found a cluster from a JSON Lines file, or write the file's keys into an open one.")
 public final class ImportCommand extends TargetedCommand {
-  private static final String NOTHING_WRITTEN = "Nothing was written";
-
   @Parameters(
       paramLabel = "FILE",
-      arity = "0..1",
+      arity = "0..*",
       defaultValue = "-",
       description =
           "Lines of {\"key\": ..., \"value\": ...}, plain or gzip; - or nothing for standard"
-              + " input.")
-  private Path file;
+              + " input. Several files, with no key in two of them, found a cluster side by side.")
+  private List<Path> paths;
 
   @Option(
       names = "--if-absent",
@@ -74,15 +70,17 @@ public final class ImportCommand extends TargetedCommand {
   @Option(names = "--partial", description = "Accept empty input, or an export that lacks lines.")
   private boolean partial;
 
+  @Option(
+      names = "--share",
+      paramLabel = "K/N",
+      converter = Share.Converter.class,
+      description = "Be the Kth of N processes that divide the files among them.")
+  private Share share = Share.ALL;
+
   private @Nullable RangefenceClient client;
   private boolean begun;
   private long leftAlone;
   private @Nullable String failure;
-
-  /** Opens the input from its start. */
-  private interface Input {
-    InputStream open() throws IOException;
-  }
 
   public ImportCommand() {
     this(null);
@@ -98,14 +96,39 @@ public final class ImportCommand extends TargetedCommand {
     if (ifAbsent && overwrite) {
       throw new IllegalArgumentException("give either --if-absent or --overwrite, not both");
     }
-    Input given = () -> isPiped() ? System.in : Files.newInputStream(file);
-    if (!isPiped() && Files.isRegularFile(file)) {
-      checkAndWrite(given);
+    Path path = paths.getFirst();
+    if (paths.size() > 1 || !share.equals(Share.ALL)) {
+      loadSeveral();
+    } else if (isRegular(path)) {
+      checkAndWrite(input(path));
     } else if (overwrite) {
-      write(given, 0, _ -> true);
+      write(input(path), 0, _ -> true);
     } else {
-      checkAndWriteCopyOf(given);
+      checkAndWriteCopyOf(input(path));
     }
+  }
+
+  private ImportFile input(Path path) {
+    return isPiped(path)
+        ? new ImportFile("standard input", () -> System.in, partial)
+        : new ImportFile(path.toString(), () -> Files.newInputStream(path), partial);
+  }
+
+  private void loadSeveral() throws IOException {
+    if (ifAbsent || overwrite) {
+      throw new IllegalArgumentException(
+          "several files and --share only found a cluster. In an open one, run an import for each"
+              + " file");
+    } else if (paths.size() > Loader.MAX_PIECES || share.of() > paths.size()) {
+      throw new IllegalArgumentException(
+          "give at most " + Loader.MAX_PIECES + " files, and at least one for each share");
+    }
+    for (int piece : share.pieces(paths.size())) {
+      if (!isRegular(paths.get(piece))) {
+        throw new IllegalArgumentException(paths.get(piece) + " is not a file. " + NOTHING_WRITTEN);
+      }
+    }
+    load(paths.stream().map(this::input).toList());
   }
 
   private RangefenceClient client() {
@@ -116,39 +139,29 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   /** For when a pipe's end must be seen before its start is written. */
-  private void checkAndWriteCopyOf(Input pipe) throws IOException {
+  private void checkAndWriteCopyOf(ImportFile pipe) throws IOException {
     Path scratch = Files.createTempFile("rangefence-import-", "");
     try (FileChannel copy = FileChannel.open(scratch, READ, WRITE, DELETE_ON_CLOSE);
-        InputStream in = pipe.open()) {
+        InputStream in = pipe.opener().open()) {
       in.transferTo(Channels.newOutputStream(copy));
-      checkAndWrite(() -> CloseShieldInputStream.wrap(Channels.newInputStream(copy.position(0))));
+      checkAndWrite(
+          new ImportFile(
+              pipe.name(),
+              () -> CloseShieldInputStream.wrap(Channels.newInputStream(copy.position(0))),
+              partial));
     }
   }
 
-  private void checkAndWrite(Input input) throws IOException {
-    MessageDigest checked = DigestUtils.getSha256Digest();
-    long total = read(input, entry -> note(checked, entry), NOTHING_WRITTEN);
+  private void checkAndWrite(ImportFile input) throws IOException {
     if (!ifAbsent && !overwrite) {
-      requireNoOpenCluster();
-      load(input, total, checked.digest());
-    } else if (write(input, total, overwrite ? _ -> true : lastLines(input, total)) != total) {
-      throw new CommandFailure(Exit.UNKNOWN, changed());
+      load(List.of(input));
+      return;
     }
-  }
-
-  private static void note(MessageDigest digest, Entry entry) {
-    Contents.update(digest, entry.key(), entry.value());
-  }
-
-  private String changed() {
-    return file + " changed while it was being imported";
-  }
-
-  /** A run that stops then leaves no value that the file replaces, for the next one to keep. */
-  private Predicate<Entry> lastLines(Input input, long total) throws IOException {
-    LastLines last = new LastLines(total);
-    read(input, last::note, NOTHING_WRITTEN);
-    return last::isLast;
+    long total = input.read(_ -> {}, NOTHING_WRITTEN);
+    if (write(input, total, overwrite ? _ -> true : input.lastLines(total, NOTHING_WRITTEN))
+        != total) {
+      throw new CommandFailure(Exit.UNKNOWN, input.changed());
+    }
   }
 
   private void requireNoOpenCluster() {
@@ -164,33 +177,13 @@ public final class ImportCommand extends TargetedCommand {
     }
   }
 
-  private void load(Input input, long total, byte[] checked) throws IOException {
-    Predicate<Entry> counts = lastLines(input, total);
-    Load.run(
-        target,
-        timeout,
-        "the %d lines with hash %s".formatted(total, HexFormat.of().formatHex(checked)),
-        new Progress("imported", total),
-        load -> {
-          MessageDigest loaded = DigestUtils.getSha256Digest();
-          try (Load.Writer writer = load.writer()) {
-            read(
-                input,
-                entry -> {
-                  note(loaded, entry);
-                  if (counts.test(entry)) {
-                    writer.put(entry.key(), entry.value());
-                  }
-                },
-                changed());
-          }
-          if (!MessageDigest.isEqual(checked, loaded.digest())) {
-            throw new IOException(changed());
-          }
-        });
+  private void load(List<ImportFile> files) throws IOException {
+    FileLoad load = new FileLoad(files, share);
+    requireNoOpenCluster();
+    load.run(target, timeout);
   }
 
-  private long write(Input input, long total, Predicate<Entry> counts) throws IOException {
+  private long write(ImportFile input, long total, Predicate<Entry> counts) throws IOException {
     try (Receipts receipts = new Receipts()) {
       long entries = write(input, total, counts, receipts);
       try {
@@ -206,14 +199,13 @@ public final class ImportCommand extends TargetedCommand {
     }
   }
 
-  private long write(Input input, long total, Predicate<Entry> counts, Receipts receipts)
+  private long write(ImportFile input, long total, Predicate<Entry> counts, Receipts receipts)
       throws IOException {
     String flagToGoOn = overwrite ? "--overwrite" : "--if-absent";
     Condition condition = overwrite ? Condition.always() : Condition.ifAbsent();
     Progress progress = new Progress("imported", total);
     try (BulkWriter writer = BulkWriter.of(client())) {
-      return read(
-          input,
+      return input.read(
           entry -> {
             if (counts.test(entry)) {
               writer.put(
@@ -270,24 +262,11 @@ public final class ImportCommand extends TargetedCommand {
     }
   }
 
-  private boolean isPiped() {
-    return file.toString().equals("-");
+  private static boolean isPiped(Path path) {
+    return path.toString().equals("-");
   }
 
-  /** Returns the number of entries. */
-  private long read(Input input, Consumer<Entry> taker, String stateIfWrong) throws IOException {
-    try (InputStream in = input.open()) {
-      LineReader lines =
-          new LineReader(isPiped() ? "standard input" : file.toString(), in, partial);
-      long count = 0;
-      for (Entry entry = lines.next(); entry != null; entry = lines.next()) {
-        taker.accept(entry);
-        count++;
-      }
-      return count;
-    } catch (IllegalArgumentException e) {
-      String remedy = e instanceof LineReader.Partial ? ". If that was meant, add --partial" : "";
-      throw new IllegalArgumentException(e.getMessage() + ". " + stateIfWrong + remedy, e);
-    }
+  private static boolean isRegular(Path path) {
+    return !isPiped(path) && Files.isRegularFile(path);
   }
 }

@@ -5,49 +5,74 @@ import dev.rangefence.cli.common.Target;
 import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Reason;
 import dev.rangefence.cluster.ClusterAccess;
+import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.Loader;
+import dev.rangefence.load.ReadBack;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A restore or a first import: it founds the cluster closed, fills it, and opens it. */
+/**
+ * A restore or a first import, or one share of it. It founds the cluster closed and fills it. The
+ * share that ends last opens it.
+ */
 public final class Load {
   private static final Duration ASKING = Duration.ofSeconds(5);
+  private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final int ATTEMPTS = 4;
+
+  /** Several, since each piece spends some of its time on receipts and on reading back. */
+  private static final int PIECES_PER_GROUP = 3;
+
+  /** A piece's open writes, and the garbage that they leave. */
+  private static final long HEAP_PER_PIECE_BYTES = 64 << 20;
 
   private final RangefenceClient client;
+  private final Loader loader;
   private final Progress progress;
-  private final Contents written = new Contents();
+  private final int threads;
 
-  /** Gives every key of a source to some {@link Writer}, once. */
+  /**
+   * What is to be loaded.
+   *
+   * @param source see {@link Loader#Loader}
+   */
+  public record Plan(String source, int pieces, Share share) {}
+
+  /** Calls {@link Load#piece} for the piece of this number. */
   public interface Filler {
-    void fill(Load load) throws IOException;
+    void fill(Load load, int piece) throws IOException;
   }
 
-  /** For one thread. */
-  public final class Writer implements AutoCloseable {
-    private final BulkWriter bulk = BulkWriter.ofDistinctKeys(client);
-
-    public void put(Key key, Bytes value) {
-      written.add(key, value);
-      bulk.put(key, value, Condition.ifAbsent(), _ -> progress.add(value.length()));
-    }
-
-    @Override
-    public void close() {
-      bulk.close();
-    }
+  /** Gives each key of one piece, once. */
+  public interface Keys {
+    void giveTo(BiConsumer<Key, Bytes> taker) throws IOException;
   }
 
-  private Load(RangefenceClient client, Progress progress) {
-    this.client = client;
+  private Load(Target target, Duration timeout, Plan plan, Progress progress) {
+    this.client = client(target, timeout);
+    this.loader = new Loader(target.admin(), client, plan.source(), plan.pieces());
     this.progress = progress;
+    int wanted = PIECES_PER_GROUP * target.storage().overview().join().groups().size();
+    this.threads =
+        Math.clamp(
+            Math.min(wanted, Runtime.getRuntime().maxMemory() / HEAP_PER_PIECE_BYTES), 8, 64);
   }
 
   /** Whether there is a cluster, which applications may have used. */
@@ -55,29 +80,101 @@ public final class Load {
     return target.admin().isCreated().join() && !target.admin().isClosed().join();
   }
 
-  /**
-   * Returns once applications are answered.
-   *
-   * @param source see {@link Loader#Loader}
-   */
-  public static void run(
-      Target target, Duration timeout, String source, Progress progress, Filler filler) {
+  /** Says whether applications are now answered. If not, only other shares' pieces are missing. */
+  public static boolean run(
+      Target target, Duration timeout, Plan plan, Progress progress, Filler filler) {
     target.admin().create(true).join();
-    Load load = new Load(client(target, timeout), progress);
-    Loader loader = new Loader(target.admin(), load.client, source);
+    Load load = new Load(target, timeout, plan, progress);
     try {
-      loader.begin().join();
+      load.insist(load.loader::begin);
     } catch (CompletionException e) {
       throw new CommandFailure(
           Exit.REFUSED, "no key was written: " + ClusterAccess.messageOf(e), e);
     }
     try {
-      filler.fill(load);
+      plan.share().forEach(plan.pieces(), load.threads, piece -> filler.fill(load, piece));
       progress.finish();
-      loader.finish(load.written).join();
-    } catch (BulkWriter.Stopped | IOException | IllegalArgumentException | CompletionException e) {
+      return load.openIfWhole(plan);
+    } catch (CommandFailure explained) {
+      throw explained;
+    } catch (IOException | RuntimeException e) {
       throw unfinished(target, e);
     }
+  }
+
+  private boolean openIfWhole(Plan plan) throws IOException {
+    List<Integer> left = insist(loader::openIfWhole);
+    Share own = plan.share();
+    List<Share> shares =
+        left.stream()
+            .map(piece -> piece % own.of() + 1)
+            .distinct()
+            .sorted()
+            .map(number -> new Share(number, own.of()))
+            .toList();
+    if (shares.contains(own)) {
+      throw new IOException(
+          "another run has overtaken this one, or storage has lost some of its writes");
+    } else if (!shares.isEmpty()) {
+      System.out.printf(
+          "share %s is in. The cluster stays closed until these are: %s%n", own, shares);
+    }
+    return left.isEmpty();
+  }
+
+  /**
+   * Writes a piece and reads it back, unless an earlier run has.
+   *
+   * @param name is the same in two runs of a source only if the keys and values are
+   * @param positions where it has every key, or null if its keys lie among other pieces'
+   */
+  public void piece(int number, String name, long size, @Nullable Interval positions, Keys keys)
+      throws IOException {
+    if (!insist(() -> loader.claim(number, name))) {
+      progress.skip(size);
+      return;
+    }
+    Contents written = new Contents();
+    try (BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
+      keys.giveTo((key, value) -> {
+        if (positions != null) {
+          written.add(key, value);
+        }
+        writer.put(key, value, Condition.ifAbsent(), _ -> progress.add(value.length()));
+      });
+    }
+    insist(() ->
+        loader.seal(
+            number, name, () -> positions == null ? compare(keys) : scan(positions, written)));
+  }
+
+  private CompletableFuture<Void> scan(Interval positions, Contents written) {
+    List<Interval> parts = positions.divide(positions.equals(Interval.ALL) ? threads : 1);
+    return ReadBack.requireExactly(client, parts, written, ForkJoinPool.commonPool());
+  }
+
+  private CompletableFuture<Void> compare(Keys keys) {
+    return CompletableFuture.runAsync(
+        () -> KeyComparison.requireStored(keys, some -> insist(() -> client.getAllAsync(some))),
+        Thread.ofPlatform().daemon()::start);
+  }
+
+  /** Under the load's own flood, any write may be refused. */
+  private <T> T insist(Supplier<CompletableFuture<T>> step) {
+    for (int left = ATTEMPTS; ; left--) {
+      try {
+        return step.get().join();
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof Loader.Hindered || isOverload(e.getCause())) || left == 1) {
+          throw e;
+        }
+        Waiting.sleep(PAUSE);
+      }
+    }
+  }
+
+  private static boolean isOverload(@Nullable Throwable failure) {
+    return failure instanceof ReadException read && read.reason() == Reason.OVERLOADED;
   }
 
   /** Opens a closed cluster with what it has. Returns false if it was open. */
@@ -113,9 +210,5 @@ public final class Load {
   private static RangefenceClient client(Target target, Duration timeout) {
     Owners.await(target.admin(), timeout); // A new cluster has no cache server for a moment.
     return target.client(timeout, it -> it.name(Loading.CLIENT_NAME));
-  }
-
-  public Writer writer() {
-    return new Writer();
   }
 }

@@ -11,9 +11,12 @@ public final class Progress {
   private final long totalKeys;
   private final long startNanos = System.nanoTime();
   private long reportedNanos = startNanos;
+  private long firstNanos = startNanos;
   private long keys;
   private long bytes;
-  private String share = "";
+  private long skippedKeys;
+  private double doneShare;
+  private double ownShare = 1;
 
   /** A {@code totalKeys} of 0 means that it is not known. */
   public Progress(String verb, long totalKeys) {
@@ -21,12 +24,24 @@ public final class Progress {
     this.totalKeys = totalKeys;
   }
 
-  /** For a job that knows how far it is, but not how many keys it has. */
-  public synchronized void setPercent(int percent) {
-    share = " (" + percent + "%)";
+  /** For a job that knows how far it is, but not how many keys it has. The whole is 1. */
+  public synchronized void advance(double share) {
+    doneShare += share;
+  }
+
+  /** Another process does this share of the whole. If it is negative, this one takes it back. */
+  public synchronized void leaveToOthers(double share) {
+    ownShare -= share;
+  }
+
+  /** An earlier run has done these, so they say nothing of the pace. */
+  synchronized void skip(long count) {
+    keys += count;
+    skippedKeys += count;
   }
 
   public synchronized void add(int valueBytes) {
+    firstNanos = keys == skippedKeys ? System.nanoTime() : firstNanos;
     keys++;
     bytes += valueBytes;
     if (System.nanoTime() - reportedNanos >= REPORT_NANOS) {
@@ -35,15 +50,30 @@ public final class Progress {
   }
 
   public synchronized void report() {
-    report(totalKeys > keys ? String.format(Locale.ROOT, " of %,d", totalKeys) : "");
+    report(totalKeys > keys ? String.format(Locale.ROOT, " of %,d", totalKeys) : "", outlook());
+  }
+
+  private String outlook() {
+    double done = totalKeys > 0 ? keys - skippedKeys : doneShare;
+    double whole = totalKeys > 0 ? totalKeys : ownShare;
+    double left = totalKeys > 0 ? totalKeys - keys : ownShare - doneShare;
+    if (done <= 0 || left <= 0) {
+      return "";
+    }
+    long seconds = (long) Math.ceil((System.nanoTime() - firstNanos) / 1e9 * left / done);
+    return String.format(
+        Locale.ROOT,
+        " (%d%%, about %s left)",
+        (int) (100 * (1 - left / whole)),
+        seconds < 120 ? seconds + " s" : seconds / 60 + " min");
   }
 
   /** The last report of a job that has succeeded. The total may have counted a key twice. */
-  synchronized void finish() {
-    report("");
+  public synchronized void finish() {
+    report("", "");
   }
 
-  private void report(String ofTotal) {
+  private void report(String ofTotal, String outlook) {
     reportedNanos = System.nanoTime();
     double seconds = (reportedNanos - startNanos) / 1e9;
     System.err.printf(
@@ -54,6 +84,6 @@ public final class Progress {
         ofTotal,
         bytes / 1e6,
         seconds,
-        share);
+        outlook);
   }
 }

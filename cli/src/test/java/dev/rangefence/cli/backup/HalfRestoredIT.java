@@ -139,7 +139,8 @@ class HalfRestoredIT {
       draft.begin();
       try (LayerWriter layer = new LayerWriter(saved, saved.newLayerName(1, part))) {
         layer.add(DENIAL, new Stored(new Version(1), Bytes.utf8("yes")));
-        draft.replace(part, new Manifest.Part(1, DENIAL.length() + 3, List.of(layer.finish())));
+        draft.replace(
+            part, new Manifest.Part(1, DENIAL.length() + 3, List.of(layer.finish()), false));
       }
       draft.finish("2026-01-01T00:00:00Z");
     }

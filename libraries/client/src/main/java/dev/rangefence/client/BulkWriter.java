@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  */
 public final class BulkWriter implements AutoCloseable {
   private static final int FIRST_WRITES = 2;
-  private static final int MAX_WRITES = 256;
+  private static final int MAX_WRITES = 4096;
   private static final int MAX_BYTES = 8 << 20;
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.client.CallListener.Kind;
 import dev.rangefence.client.CallListener.Outcome;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import java.lang.System.Logger;
 import java.time.Duration;
@@ -75,8 +76,8 @@ final class ObservedClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<Page> scan(@Nullable Key after) {
-    return timeAsync(Kind.SCAN, () -> client.scan(after));
+  public CompletableFuture<Page> scan(Interval positions, @Nullable Key after) {
+    return timeAsync(Kind.SCAN, () -> client.scan(positions, after));
   }
 
   private <T extends @Nullable Object> T time(Kind kind, Supplier<T> call) {

@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
@@ -293,7 +294,12 @@ public interface RangefenceClient extends AutoCloseable {
    *
    * @param after null for the first page, and then the last page's {@link Page#resumeAfter}
    */
-  CompletableFuture<Page> scan(@Nullable Key after);
+  default CompletableFuture<Page> scan(@Nullable Key after) {
+    return scan(Interval.ALL, after);
+  }
+
+  /** As {@link #scan(Key)}, for the keys at some positions. Such scans can run side by side. */
+  CompletableFuture<Page> scan(Interval positions, @Nullable Key after);
 
   /**
    * Completes once the client knows the cluster's ranges, and fails with a {@link ReadException} if

@@ -20,6 +20,7 @@ import dev.rangefence.client.writes.AbandonedWrites;
 import dev.rangefence.client.writes.Closing;
 import dev.rangefence.client.writes.PendingWrite;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Compression;
@@ -276,8 +277,12 @@ final class RoutingClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<Page> scan(@Nullable Key after) {
-    return submit(new PendingScan(router, retries, after, after(clock.nanos(), readTimeout())));
+  public CompletableFuture<Page> scan(Interval positions, @Nullable Key after) {
+    if (after != null && !positions.contains(after.position())) {
+      throw new IllegalArgumentException("the key to go on from is not at those positions");
+    }
+    return submit(
+        new PendingScan(router, retries, positions, after, after(clock.nanos(), readTimeout())));
   }
 
   @Override

@@ -23,6 +23,7 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Waits;
@@ -224,8 +225,8 @@ public final class LinkedCache implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<Page> scan(@Nullable Key after) {
-    return calls.track(remote.scan(after));
+  public CompletableFuture<Page> scan(Interval positions, @Nullable Key after) {
+    return calls.track(remote.scan(positions, after));
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
@@ -210,7 +211,7 @@ final class ScriptedClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<Page> scan(Key after) {
+  public CompletableFuture<Page> scan(Interval positions, Key after) {
     throw new AssertionError("the gateway does not scan");
   }
 

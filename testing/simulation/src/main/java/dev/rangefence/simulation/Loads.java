@@ -13,11 +13,13 @@ import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.controller.Controller;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.linked.SimLinked;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.Loader;
+import dev.rangefence.load.ReadBack;
 import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -50,6 +52,9 @@ public final class Loads {
   private static final List<Long> LOST = List.of(0L, 0L);
   private static final Bytes VALUE = Bytes.utf8("granted");
   private static final int MAX_RUNS = 3;
+
+  /** Half of the runs are shares, which leave one of these out. */
+  private static final List<Interval> PIECES = Interval.ALL.divide(2);
 
   private final SimWorld world;
   private final RandomGenerator random;
@@ -172,18 +177,44 @@ public final class Loads {
     }
   }
 
-  private CompletableFuture<Void> load(int source) {
-    Loader loader = new Loader(admin, loading, "source " + source);
-    Contents written = new Contents();
+  private CompletableFuture<?> load(int source) {
+    Loader loader = new Loader(admin, loading, "source " + source, PIECES.size());
     CompletableFuture<?> run = admin.create(true).thenCompose(_ -> loader.begin());
-    int sleepsAt = random.nextInt(2 * sources.get(source).size());
-    for (Key key : sources.get(source)) {
-      boolean sleeps = sleepsAt-- == 0;
-      written.add(key, VALUE);
-      run = run.thenCompose(_ -> sleeps ? sleep() : dawdle()).thenCompose(_ -> put(key));
+    int leftOut = random.nextInt(2 * PIECES.size());
+    Key sleepsAt = pick(allKeys().toList());
+    for (int number = 0; number < PIECES.size(); number++) {
+      int piece = number;
+      if (piece != leftOut) {
+        run =
+            run.thenCompose(_ -> loader.claim(piece, ""))
+                .thenCompose(needed ->
+                    needed
+                        ? load(loader, sources.get(source), piece, sleepsAt)
+                        : completedFuture(null));
+      }
     }
     return run.thenRun(() -> closedCopy = witness.isOpenAnywhere() ? closedCopy : logEnds())
-        .thenCompose(_ -> loader.finish(written));
+        .thenCompose(_ -> loader.openIfWhole());
+  }
+
+  private CompletableFuture<Void> load(Loader loader, List<Key> keys, int piece, Key sleepsAt) {
+    Interval positions = PIECES.get(piece);
+    Contents written = new Contents();
+    CompletableFuture<?> run = completedFuture(null);
+    for (Key key : keys) {
+      if (positions.contains(key.position())) {
+        written.add(key, VALUE);
+        run =
+            run.thenCompose(_ -> key.equals(sleepsAt) ? sleep() : dawdle())
+                .thenCompose(_ -> put(key));
+      }
+    }
+    return run.thenCompose(_ ->
+            loader.seal(
+                piece,
+                "",
+                () -> ReadBack.requireExactly(loading, List.of(positions), written, Runnable::run)))
+        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<?> put(Key key) {

@@ -97,6 +97,11 @@ class LoadsTest {
     assertCaught("cluster opens", new Mutant("load.Loader", "isOwn", Mutant::returnTrue));
   }
 
+  @Test
+  void withReceiptsUnreadOneShareOpensHalfALoad() {
+    assertCaught("not one whole source", new Mutant("load.Loader", "isSealed", Mutant::returnTrue));
+  }
+
   private static void doneInstead(CodeBuilder code) {
     ClassDesc future = CompletableFuture.class.describeConstable().orElseThrow();
     code.invokestatic(

@@ -2,6 +2,8 @@ package dev.rangefence.load;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
+import dev.rangefence.core.internal.Raw;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -31,7 +33,7 @@ public final class Contents {
   public static void update(MessageDigest digest, Key key, Bytes value) {
     digest.update(ByteBuffer.allocate(8).putInt(key.length()).putInt(value.length()).array());
     digest.update(key.bytes().asBuffer());
-    digest.update(value.asBuffer());
+    digest.update(Raw.array(Compression.expand(value)));
   }
 
   synchronized long keys() {

@@ -1,11 +1,13 @@
 package dev.rangefence.load;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.rangefence.client.Condition;
-import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Reason;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.control.admin.AdminClient;
@@ -13,31 +15,51 @@ import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.GatewayKeys;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One run that fills a closed cluster (I9). Between {@link #begin} and {@link #finish}, its caller
- * writes each key on condition that it is absent.
+ * One run that fills a closed cluster, or some pieces of it (I9). Its caller writes a piece's keys
+ * between {@link #claim} and {@link #seal}, each on condition that it is absent.
  *
- * <p>The first run names its source in the marks, and a run with another source is refused. So all
- * runs write the same values, and any number of them may overlap, stop or wake up late.
+ * <p>The first run names its source in the marks, and each piece in its receipt. A run with other
+ * names is refused. So all runs write the same values, and may overlap, stop or wake up late.
  *
- * <p>A run writes the marks again after its last key, reads all keys back, and opens the cluster on
- * condition of the marks' versions. A loss that is accepted in between changes them all. PostgreSQL
- * has one log, so it loses those versions before any key. Rangefence's own storage gives up writes
- * only in a recovery, which writes every mark anew.
+ * <pre>
+ * no receipt --claim--> named --the keys were read back--> sealed in an epoch
+ * </pre>
+ *
+ * <p>The cluster opens once every piece is sealed in the current epoch. No loss that an operator
+ * accepts meanwhile can go unnoticed:
+ *
+ * <ul>
+ *   <li>Rangefence's own storage gives up writes only in a recovery, which writes every mark anew.
+ *       The <em>epoch</em> is the first mark's version, so that voids every seal.
+ *   <li>PostgreSQL has one log, and loses only its end. So a step first writes a key anew, then
+ *       looks at what it rests on, and then acts on condition of that key's version.
+ * </ul>
  */
 public final class Loader {
+  /** Their receipts and the marks must fit into one read. */
+  public static final int MAX_PIECES = 512;
+
+  static final String ANEW =
+      "Start again on empty nodes, or let applications use what it has with 'rangefence restore"
+          + " --abandon'";
+
   /** How 0.3.2 marked a restore, of a backup that it did not name. */
   private static final Bytes UNNAMED = Bytes.utf8("unfinished");
 
-  private static final String ANEW =
-      "Start again on empty nodes, or let applications use what it has with 'rangefence restore"
-          + " --abandon'";
+  private static final Key EPOCH = Loading.MARKS.getFirst();
+  private static final List<Key> OTHER_MARKS = Loading.MARKS.subList(1, Loading.MARKS.size());
 
   /** The run cannot go on, and has not opened the cluster with keys missing. */
   public static final class Stopped extends RuntimeException {
@@ -46,51 +68,165 @@ public final class Loader {
     }
   }
 
+  /** A write was refused, or got no answer. Every step may be repeated. */
+  public static final class Hindered extends RuntimeException {
+    private Hindered(String message) {
+      super(message);
+    }
+  }
+
   private final AdminClient admin;
   private final RangefenceClient client;
   private final Bytes source;
+  private final List<Key> receipts;
 
   /**
    * Does nothing yet.
    *
    * @param client must have the name {@link Loading#CLIENT_NAME}
-   * @param source is the same for two runs only if they have the same keys and values
+   * @param source with the pieces' names, it is the same for two runs only if they have the same
+   *     keys and values
    */
-  public Loader(AdminClient admin, RangefenceClient client, String source) {
+  public Loader(AdminClient admin, RangefenceClient client, String source, int pieces) {
     this.admin = admin;
     this.client = client;
     this.source = Bytes.utf8(source);
+    this.receipts = IntStream.range(0, pieces).mapToObj(Loader::receiptOf).toList();
   }
 
-  /** Reserves the cluster for this source, or finds that an earlier run has. */
+  public static Key receiptOf(int piece) {
+    return GatewayKeys.prefix("loaded " + piece).asKey();
+  }
+
+  /** Reserves the cluster for this source, or finds that another run has. */
   public CompletableFuture<Void> begin() {
-    return marks()
-        .thenCompose(marks ->
-            marks.stream().anyMatch(Versioned::found)
-                ? completedFuture(marks)
-                : requireEmpty().thenApply(_ -> marks))
-        .thenCompose(marks -> mark(marks, false))
-        .thenAccept(_ -> {});
+    return read(Loading.MARKS).thenCompose(marks -> isMarked(marks) ? mark(marks) : markIfEmpty());
   }
 
-  /** Opens the cluster if storage holds exactly {@code written}. */
-  public CompletableFuture<Void> finish(Contents written) {
-    return marks()
-        .thenCompose(marks -> mark(marks, true))
-        .thenCompose(versions ->
-            requireExactly(written)
-                .thenCompose(_ -> marks())
+  /** Keys with no mark are not a loader's, so applications may have deleted others. */
+  private CompletableFuture<Void> markIfEmpty() {
+    return ReadBack.isEmpty(client)
+        .thenCompose(empty ->
+            read(Loading.MARKS)
                 .thenCompose(marks ->
-                    marks.stream().map(Versioned::version).toList().equals(versions)
-                        ? markOpened(versions)
-                        : overtaken()))
-        .thenCompose(_ -> open(admin, client));
+                    empty || isMarked(marks)
+                        ? mark(marks)
+                        : stop(
+                            "the cluster has keys, and no record of where they came from. "
+                                + ANEW)));
+  }
+
+  /** The first mark goes alone, so that it decides between two runs that begin together. */
+  private CompletableFuture<Void> mark(Map<Key, Versioned> marks) {
+    if (isOpened(marks)) {
+      return open(admin, client)
+          .thenCompose(_ -> stop("another run has ended the load, and the cluster is open"));
+    }
+    for (Versioned mark : marks.values()) {
+      if (mark.found() && !isOwn(mark.value())) {
+        return stopFor(mark.value().toUtf8(), source.toUtf8());
+      }
+    }
+    List<Key> lacking = Loading.MARKS.stream().filter(it -> !has(marks, it, source)).toList();
+    return lacking.isEmpty()
+        ? completedFuture(null)
+        : replace(marks, lacking.contains(EPOCH) ? List.of(EPOCH) : lacking, source)
+            .thenCompose(_ -> begin());
+  }
+
+  private boolean isOwn(Bytes mark) {
+    return mark.equals(source) || mark.equals(UNNAMED);
+  }
+
+  /** Says whether the piece has yet to be written. Its name must be one line. */
+  public CompletableFuture<Boolean> claim(int piece, String name) {
+    Key receipt = receipts.get(piece);
+    return read(List.of(EPOCH, receipt))
+        .thenCompose(seen -> {
+          String claimed = nameIn(seen, receipt);
+          if (claimed == null) {
+            return replace(seen, List.of(receipt), Bytes.utf8(name))
+                .thenCompose(_ -> claim(piece, name));
+          }
+          return claimed.equals(name)
+              ? completedFuture(!isSealed(seen, receipt))
+              : stopFor(claimed, name);
+        });
+  }
+
+  /**
+   * Records that a piece is in, unless {@code readBack} fails. Nor does it if the receipt was lost,
+   * or another run has begun to seal it, which {@link #openIfWhole} then shows.
+   */
+  public CompletableFuture<?> seal(
+      int piece, String name, Supplier<CompletableFuture<?>> readBack) {
+    Key receipt = receipts.get(piece);
+    return read(List.of(EPOCH, receipt))
+        .thenCompose(seen -> {
+          if (!has(seen, EPOCH, source)
+              || !name.equals(nameIn(seen, receipt))
+              || isSealed(seen, receipt)) {
+            return completedFuture(Optional.<Version>empty());
+          }
+          return write(receipt, Bytes.utf8(name), unchanged(seen, receipt))
+              .thenCompose(stamp ->
+                  stamp.isEmpty()
+                      ? completedFuture(stamp)
+                      : readBack
+                          .get()
+                          .thenCompose(_ ->
+                              write(
+                                  receipt, sealOf(seen, name), Condition.ifVersion(stamp.get()))));
+        });
+  }
+
+  /** Yields the pieces that are not sealed. If there are none, the cluster is open. */
+  public CompletableFuture<List<Integer>> openIfWhole() {
+    return ifWhole(first ->
+            replace(first, OTHER_MARKS, source)
+                .thenCompose(_ -> ifWhole(second -> markOpened(first, second))))
+        // The servers refuse this run's writes as soon as another has opened the cluster.
+        .exceptionallyCompose(failure ->
+            read(Loading.MARKS)
+                .thenCompose(marks -> isOpened(marks) ? opened() : failedFuture(failure)));
+  }
+
+  private CompletableFuture<List<Integer>> ifWhole(
+      Function<Map<Key, Versioned>, CompletableFuture<List<Integer>>> step) {
+    return read(Stream.concat(Loading.MARKS.stream(), receipts.stream()).toList())
+        .thenCompose(seen -> {
+          if (isOpened(seen)) {
+            return opened();
+          } else if (!Loading.MARKS.stream().allMatch(mark -> has(seen, mark, source))) {
+            return stop("storage has lost some of this load's writes");
+          }
+          List<Integer> left =
+              IntStream.range(0, receipts.size())
+                  .filter(piece -> !isSealed(seen, receipts.get(piece)))
+                  .boxed()
+                  .toList();
+          return left.isEmpty() ? step.apply(seen) : completedFuture(left);
+        });
+  }
+
+  /**
+   * Uses the marks that any run has written between the two looks. All go at once, so that no
+   * single group holds the fact. One is enough to settle it.
+   */
+  private CompletableFuture<List<Integer>> markOpened(
+      Map<Key, Versioned> first, Map<Key, Versioned> second) {
+    List<Key> fresh =
+        OTHER_MARKS.stream().filter(it -> numberOf(second, it) > numberOf(first, it)).toList();
+    return replace(second, fresh, Loading.OPENED).thenCompose(_ -> openIfWhole());
+  }
+
+  private CompletableFuture<List<Integer>> opened() {
+    return open(admin, client).thenApply(_ -> List.of());
   }
 
   /** Opens the cluster with whatever it holds. */
   public static CompletableFuture<Void> open(AdminClient admin, RangefenceClient client) {
-    return all(Loading.MARKS.stream().map(mark -> client.putAsync(mark, Loading.OPENED)).toList())
-        .thenAccept(_ -> {})
+    return all(Loading.MARKS.stream().map(mark -> client.putAsync(mark, Loading.OPENED)))
         // One mark is enough for a leader to open it, and the servers then refuse the others.
         .exceptionallyCompose(failure ->
             admin
@@ -99,137 +235,79 @@ public final class Loader {
         .thenCompose(_ -> admin.open());
   }
 
-  private CompletableFuture<List<Versioned>> marks() {
-    return client.getAllAsync(Loading.MARKS);
+  private static boolean isMarked(Map<Key, Versioned> marks) {
+    return marks.values().stream().anyMatch(Versioned::found);
   }
 
-  /** The first mark goes alone, so that it decides between two runs that begin together. */
-  private CompletableFuture<List<Version>> mark(List<Versioned> seen, boolean afresh) {
-    List<Bytes> values = seen.stream().filter(Versioned::found).map(Versioned::value).toList();
-    if (values.stream().anyMatch(Loading::opens)) {
-      return open(admin, client)
-          .thenCompose(_ -> stop("another run has ended the load, and the cluster is open"));
-    }
-    for (Bytes other : values) {
-      if (!isOwn(other)) {
-        return stop(
-            "the cluster is being loaded from %s, and this is %s. Run that load again. Or: %s"
-                .formatted(other.toUtf8(), source.toUtf8(), ANEW));
-      }
-    }
-    IntFunction<CompletableFuture<Version>> write =
-        index -> {
-          Versioned mark = seen.get(index);
-          if (!mark.found()) {
-            return write(index, source, Condition.ifAbsent());
-          }
-          return afresh || !mark.value().equals(source)
-              ? write(index, source, Condition.ifVersion(mark.version()))
-              : completedFuture(mark.version());
-        };
-    CompletableFuture<Version> first = write.apply(0);
-    return first.thenCompose(_ ->
-        all(
-            IntStream.range(0, seen.size())
-                .mapToObj(i -> i == 0 ? first : write.apply(i))
-                .toList()));
+  private static boolean isOpened(Map<Key, Versioned> seen) {
+    return Loading.MARKS.stream().anyMatch(mark -> has(seen, mark, Loading.OPENED));
   }
 
-  /** All at once, so that no single group holds the fact. One is enough to settle it. */
-  private CompletableFuture<Void> markOpened(List<Version> versions) {
-    List<CompletableFuture<Version>> writes =
-        IntStream.range(0, versions.size())
-            .mapToObj(i -> write(i, Loading.OPENED, Condition.ifVersion(versions.get(i))))
-            .toList();
-    return all(writes)
-        .thenAccept(_ -> {})
-        .exceptionallyCompose(failure ->
-            writes.stream().allMatch(CompletableFuture::isCompletedExceptionally)
-                ? failedFuture(failure)
-                : completedFuture(null));
+  private static boolean isSealed(Map<Key, Versioned> seen, Key receipt) {
+    String name = nameIn(seen, receipt);
+    return name != null && has(seen, receipt, sealOf(seen, name));
   }
 
-  private boolean isOwn(Bytes mark) {
-    return mark.equals(source) || mark.equals(UNNAMED);
+  private static Bytes sealOf(Map<Key, Versioned> seen, String name) {
+    return Bytes.utf8(name + "\n" + numberOf(seen, EPOCH));
   }
 
-  private CompletableFuture<Version> write(int mark, Bytes value, Condition condition) {
+  private static @Nullable String nameIn(Map<Key, Versioned> seen, Key receipt) {
+    Versioned found = requireNonNull(seen.get(receipt));
+    return found.found() ? found.value().toUtf8().split("\n", 2)[0] : null;
+  }
+
+  private static boolean has(Map<Key, Versioned> seen, Key key, Bytes value) {
+    Versioned found = requireNonNull(seen.get(key));
+    return found.found() && found.value().equals(value);
+  }
+
+  private static long numberOf(Map<Key, Versioned> seen, Key key) {
+    return requireNonNull(seen.get(key)).version().value();
+  }
+
+  private static Condition unchanged(Map<Key, Versioned> seen, Key key) {
+    Versioned found = requireNonNull(seen.get(key));
+    return found.found() ? Condition.ifVersion(found.version()) : Condition.ifAbsent();
+  }
+
+  private CompletableFuture<Map<Key, Versioned>> read(List<Key> keys) {
     return client
-        .write(Loading.MARKS.get(mark), value, condition)
+        .getAllAsync(keys)
+        .thenApply(
+            found -> IntStream.range(0, keys.size()).boxed().collect(toMap(keys::get, found::get)));
+  }
+
+  /** Writes to those of {@code keys} that are still as they were seen. */
+  private CompletableFuture<Void> replace(Map<Key, Versioned> seen, List<Key> keys, Bytes value) {
+    return all(keys.stream().map(key -> write(key, value, unchanged(seen, key))));
+  }
+
+  /** Yields nothing after a conflict. */
+  private CompletableFuture<Optional<Version>> write(Key key, Bytes value, Condition condition) {
+    return client
+        .write(key, value, condition)
         .thenCompose(outcome ->
             switch (outcome) {
-              case WriteOutcome.Committed done -> completedFuture(done.version());
-              case WriteOutcome.Conflict _ -> overtaken();
-              case WriteOutcome.Refused no -> stop(no.detail());
-              case WriteOutcome.Unknown doubt -> stop(doubt.detail());
+              case WriteOutcome.Committed done -> completedFuture(Optional.of(done.version()));
+              case WriteOutcome.Conflict _ -> completedFuture(Optional.empty());
+              case WriteOutcome.Refused no when no.reason() == Reason.DENIED -> stop(no.detail());
+              case WriteOutcome.Refused no -> failedFuture(new Hindered(no.detail()));
+              case WriteOutcome.Unknown doubt -> failedFuture(new Hindered(doubt.detail()));
             });
   }
 
-  /** Keys with no mark are not a loader's, so applications may have deleted others. */
-  private CompletableFuture<Void> requireEmpty() {
-    return scan(page -> page.items().isEmpty())
-        .thenCompose(empty ->
-            empty
-                ? completedFuture(null)
-                : stop("the cluster has keys, and no record of where they came from. " + ANEW));
+  static CompletableFuture<Void> all(Stream<? extends CompletableFuture<?>> each) {
+    return CompletableFuture.allOf(each.toArray(CompletableFuture[]::new));
   }
 
-  private CompletableFuture<Void> requireExactly(Contents written) {
-    Contents found = new Contents();
-    return scan(
-            page -> {
-              page.items().forEach(item -> found.add(item.key(), item.value()));
-              return true;
-            })
-        .thenCompose(_ -> {
-          if (found.keys() < written.keys()) {
-            return stop(
-                "storage has lost %d of the keys that were written"
-                    .formatted(written.keys() - found.keys()));
-          }
-          return found.sum().equals(written.sum())
-              ? completedFuture(null)
-              : stop("the cluster has keys or values from some other source. " + ANEW);
-        });
+  private static <T> CompletableFuture<T> stopFor(String theirs, String ours) {
+    return stop(
+        "the cluster is being loaded from %s, and this is %s. Run that load again. Or: %s"
+            .formatted(theirs, ours, ANEW));
   }
 
-  /** Says whether {@code goesOn} was true of every page. */
-  private CompletableFuture<Boolean> scan(Predicate<Page> goesOn) {
-    CompletableFuture<Boolean> whole = new CompletableFuture<>();
-    scan(client.scan(null), goesOn, whole);
-    return whole;
-  }
-
-  private void scan(
-      CompletableFuture<Page> asked, Predicate<Page> goesOn, CompletableFuture<Boolean> whole) {
-    CompletableFuture<?> _ =
-        asked
-            .thenAccept(page -> {
-              Key after = page.resumeAfter();
-              CompletableFuture<Page> next = after == null ? null : client.scan(after);
-              boolean passed = goesOn.test(page);
-              if (passed && next != null) {
-                scan(next, goesOn, whole);
-              } else {
-                whole.complete(passed);
-              }
-            })
-            .exceptionally(failure -> {
-              whole.completeExceptionally(failure);
-              return null;
-            });
-  }
-
-  private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> each) {
-    return CompletableFuture.allOf(each.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
-  }
-
-  private static <T> CompletableFuture<T> overtaken() {
-    return stop("another run has overtaken this one, or storage has lost some of its writes");
-  }
-
-  private static <T> CompletableFuture<T> stop(String why) {
+  static <T> CompletableFuture<T> stop(String why) {
     return failedFuture(new Stopped(why));
   }
 }

@@ -24,8 +24,8 @@ public sealed interface BackupMessage {
   /** A view that nobody has asked about for this long is closed. */
   Duration VIEW_PATIENCE = Duration.ofMinutes(1);
 
-  /** The reads of one view that may be open at a time. */
-  int MAX_OPEN_READS = 4;
+  /** The reads of one view that may be open at a time: two for each of 16 processes. */
+  int MAX_OPEN_READS = 32;
 
   /** A step for one group, about the view that the backup calls {@code view}. */
   @Tag(0)

@@ -54,12 +54,16 @@ public final class ClusterView {
   private Timer keeper = Timer.NONE;
   private long pauseNanos;
 
-  private record Tablet(int group, Interval bounds) {}
+  /** Positions, and the group that had them at the view's instant. */
+  public record Tablet(int group, Address node, Interval bounds) {}
 
-  private ClusterView(Network network, Loop loop) {
+  /** What another process needs to read the same view. */
+  public record Ticket(long id, List<Tablet> tablets) {}
+
+  private ClusterView(Network network, Loop loop, long id) {
     this.loop = loop;
     this.caller = new Caller<>(network, BackupMessage.PROTOCOL, loop);
-    this.id = loop.random().nextLong();
+    this.id = id;
   }
 
   /** Tries once. It fails if a leader changes or a tablet changes groups meanwhile. */
@@ -74,7 +78,8 @@ public final class ClusterView {
    */
   public static CompletableFuture<ClusterView> open(
       Network network, Loop loop, StorageOverview overview, boolean withoutMissing) {
-    return CompletableFuture.supplyAsync(() -> new ClusterView(network, loop), loop)
+    return CompletableFuture.supplyAsync(
+            () -> new ClusterView(network, loop, loop.random().nextLong()), loop)
         .thenCompose(view ->
             CompletableFuture.runAsync(() -> view.findLeaders(overview, withoutMissing), loop)
                 .thenCompose(_ -> view.tellAll(new BackupMessage.Probe()))
@@ -85,6 +90,21 @@ public final class ClusterView {
                     view.close();
                   }
                 }));
+  }
+
+  /** Reads a view that another process keeps open. Only that process may close it. */
+  public static ClusterView join(Network network, Loop loop, Ticket ticket) {
+    ClusterView view = new ClusterView(network, loop, ticket.id());
+    for (Tablet tablet : ticket.tablets()) {
+      view.leaders.put(tablet.group(), tablet.node());
+      view.tablets.put(tablet.bounds(), tablet);
+    }
+    return view;
+  }
+
+  public Ticket ticket() {
+    return new Ticket(
+        id, tablets.spans(Interval.ALL).stream().map(IntervalMap.Span::value).toList());
   }
 
   /** No write waited longer than this for the view. */
@@ -190,7 +210,7 @@ public final class ClusterView {
     if (!tablets.spans(bounds).isEmpty()) {
       throw unavailable("a tablet has just changed groups");
     }
-    tablets.put(bounds, new Tablet(group, bounds));
+    tablets.put(bounds, new Tablet(group, requireNonNull(leaders.get(group)), bounds));
   }
 
   private CompletableFuture<Void> tellAll(Step step) {

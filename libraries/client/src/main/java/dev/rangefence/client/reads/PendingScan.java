@@ -20,13 +20,16 @@ import org.jspecify.annotations.Nullable;
 public final class PendingScan extends Operation<Page> {
   private final Router router;
   private final Retries retries;
+  private final Interval positions;
   private final @Nullable Key after;
   private int refusals;
 
-  public PendingScan(Router router, Retries retries, @Nullable Key after, long deadlineNanos) {
+  public PendingScan(
+      Router router, Retries retries, Interval positions, @Nullable Key after, long deadlineNanos) {
     super(deadlineNanos, BASE_WEIGHT_BYTES);
     this.router = router;
     this.retries = retries;
+    this.positions = positions;
     this.after = after;
   }
 
@@ -35,7 +38,7 @@ public final class PendingScan extends Operation<Page> {
     if (done()) {
       return;
     }
-    long position = after == null ? 0 : after.position();
+    long position = after == null ? positions.first() : after.position();
     Connection server =
         refusals == 0 ? router.ownerOrAnyAt(position) : router.anyFrom(position + refusals);
     if (server == null) {
@@ -55,7 +58,7 @@ public final class PendingScan extends Operation<Page> {
 
     @Override
     public Request send() {
-      return new Request.Scan(Interval.ALL, after);
+      return new Request.Scan(positions, after);
     }
 
     @Override

@@ -1,0 +1,63 @@
+package dev.rangefence.cli.data;
+
+import dev.rangefence.client.Versioned;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** Reads a file's keys back by name, since they lie among those of other files. */
+final class KeyComparison {
+  private static final int BYTES_PER_READ = 4 << 20;
+  private static final int KEYS_PER_READ = 256;
+
+  private final Function<List<Key>, List<Versioned>> cluster;
+  private final Map<Key, Bytes> expected = new LinkedHashMap<>();
+  private long bytes;
+
+  private KeyComparison(Function<List<Key>, List<Versioned>> cluster) {
+    this.cluster = cluster;
+  }
+
+  static void requireStored(Load.Keys keys, Function<List<Key>, List<Versioned>> cluster) {
+    KeyComparison comparison = new KeyComparison(cluster);
+    try {
+      keys.giveTo(comparison::add);
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+    comparison.compare();
+  }
+
+  private void add(Key key, Bytes value) {
+    expected.put(key, value);
+    bytes += value.length();
+    if (bytes >= BYTES_PER_READ || expected.size() == KEYS_PER_READ) {
+      compare();
+    }
+  }
+
+  private void compare() {
+    Iterator<Versioned> found = cluster.apply(List.copyOf(expected.keySet())).iterator();
+    expected.forEach((key, value) -> {
+      Versioned stored = found.next();
+      if (!stored.found()) {
+        throw new IllegalStateException("storage has lost the key " + key);
+      } else if (!stored.value().equals(value)) {
+        throw new CommandFailure(
+            Exit.UNKNOWN,
+            "two files give the key %s different values, so the cluster stays closed. Remove one, and start again on empty nodes"
+                .formatted(key));
+      }
+    });
+    expected.clear();
+    bytes = 0;
+  }
+}

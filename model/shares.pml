@@ -1,0 +1,96 @@
+/*
+ * A load in pieces, by runs that overlap or stop: the loaders' side of rule I9 of docs/protocol.md.
+ *
+ * Two pieces have one key each. Two runs each load one piece, and then try to open the cluster.
+ * Storage loses writes once. With ONE_LOG it is a database, which goes back to an earlier state.
+ * Otherwise a recovery gives up any keys and receipts, and writes the marks anew.
+ *
+ * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
+ */
+
+typedef Storage {
+  bool key[2];
+  byte receipt[2];            /* its version, or 0 */
+  byte seal[2];               /* the epoch that it names, or 0 */
+  byte mark                   /* the version of a mark other than the first */
+};
+
+Storage stored, earlier;
+byte epoch = 1;               /* the first mark's version */
+byte version = 1;
+bool lost, opened;
+
+inline copy(to, from) {
+  to.key[0] = from.key[0]; to.receipt[0] = from.receipt[0]; to.seal[0] = from.seal[0];
+  to.key[1] = from.key[1]; to.receipt[1] = from.receipt[1]; to.seal[1] = from.seal[1];
+  to.mark = from.mark
+}
+
+inline giveUp(p) {
+  if :: stored.key[p] = false :: skip fi;
+  if :: stored.receipt[p] = 0; stored.seal[p] = 0 :: skip fi
+}
+
+active proctype Loss() {
+#ifdef ONE_LOG
+  atomic { copy(earlier, stored) };
+end:
+  atomic { !opened -> copy(stored, earlier); lost = true }
+#else
+end:
+  atomic { !opened -> giveUp(0); giveUp(1); epoch++; version++; stored.mark = version; lost = true }
+#endif
+}
+
+#ifdef BUG_SEAL_OUTLIVES_ITS_EPOCH
+#define sealed(p) (stored.seal[p] != 0)
+#else
+#define sealed(p) (stored.seal[p] == epoch)
+#endif
+
+#ifdef BUG_ONE_SHARE_OPENS
+#define whole sealed(p)
+#else
+#define whole (sealed(0) && sealed(1))
+#endif
+
+byte ended;
+
+active [2] proctype Run() {
+  byte p, seen, stamp, tries;
+  if :: p = 0 :: p = 1 fi;
+  atomic { if :: stored.receipt[p] == 0 -> version++; stored.receipt[p] = version :: else fi };
+  stored.key[p] = true;
+  atomic { seen = epoch; stamp = stored.receipt[p];
+    if :: stamp == 0 || sealed(p) -> goto open :: else fi };
+#ifndef BUG_RECEIPT_NOT_WRITTEN_ANEW
+  atomic { if
+    :: stored.receipt[p] == stamp -> version++; stamp = version;
+       stored.receipt[p] = stamp; stored.seal[p] = 0
+    :: else -> goto open
+    fi };
+#endif
+  if :: stored.key[p] :: else -> goto over fi;
+  atomic { if
+    :: stored.receipt[p] == stamp -> version++; stored.receipt[p] = version; stored.seal[p] = seen
+    :: else
+    fi };
+open:
+  tries++;
+end_tries:
+  tries <= 2;                 /* Two runs could overtake each other for ever. */
+  atomic { if :: whole && !opened -> seen = stored.mark :: else -> goto over fi };
+  atomic { if :: stored.mark == seen -> version++; stored.mark = version :: else fi };
+#ifdef BUG_NO_SECOND_LOOK
+  stamp = stored.mark;
+#else
+  atomic { if :: whole -> stamp = stored.mark :: else -> goto over fi };
+#endif
+  if :: stamp > seen :: else -> goto open fi;
+  atomic { if
+    :: stored.mark == stamp -> assert(stored.key[0] && stored.key[1]); opened = true
+    :: else -> goto open
+    fi };
+over:
+  atomic { ended++; assert(ended < 2 || lost || opened || !(sealed(0) && sealed(1))) }
+}
