@@ -86,7 +86,7 @@ class IdleClientTest {
     } else if (message instanceof Request.Read read && read.asks().key(0).equals(ANSWERED)) {
       AnswerBatch one = new AnswerBatch(1);
       one.found(0, false, 0, 1, Bytes.EMPTY);
-      link.send(call, new Reply.Answers(1, 0, true, 0, one, 0));
+      link.send(call, new Reply.Answers(1, 0, true, 0, one));
     } else if (message instanceof Request.Read) {
       hasIgnoredARead = true;
     }
