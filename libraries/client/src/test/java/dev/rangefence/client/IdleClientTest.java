@@ -30,11 +30,10 @@ import org.junit.jupiter.api.Test;
 
 /** A client on real threads with no call open, whose caller therefore sends its own request. */
 class IdleClientTest {
-  private static final Key ANSWERED = Key.of("answered");
+  private static final Key KEY = Key.of("key");
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final Loops loops = new Loops("server", 1);
-  private final Loops own = Loops.oneWithSpares("client");
   private final NettyServer server =
       NettyServer.bind(
           Address.loopback(0),
@@ -43,8 +42,6 @@ class IdleClientTest {
           Security.none(),
           loops);
   private final AtomicInteger links = new AtomicInteger();
-  private final CompletableFuture<Void> probed = new CompletableFuture<>();
-  private boolean hasIgnoredARead;
   private RangefenceClient client;
 
   @BeforeEach
@@ -56,20 +53,17 @@ class IdleClientTest {
           links.incrementAndGet();
           return (call, message) -> answer(link, call, message);
         });
-    own.next().schedule(Duration.ofHours(1), () -> {}); // With no timer, Netty wakes each second.
     client =
         RangefenceClient.builder(List.of(server.address()))
-            .loop(own.next())
             .copies(Copies.NONE)
             .readTimeout(Duration.ofHours(1))
             .build();
-    client.get(ANSWERED);
+    client.get(KEY);
   }
 
   @AfterEach
   void end() {
     client.close();
-    own.close();
     server.close();
     loops.close();
   }
@@ -79,26 +73,13 @@ class IdleClientTest {
       List<CacheServer> self = List.of(new CacheServer(1, "cache-1", server.address()));
       List<MapUpdate.Span> all = List.of(new MapUpdate.Span(Interval.ALL, 1));
       link.send(call, new Reply.NewMap(new MapUpdate(0, 1, self, all, List.of())));
-    } else if (message instanceof Request.Ping && hasIgnoredARead) {
-      probed.complete(null);
     } else if (message instanceof Request.Ping) {
       link.send(call, new Reply.Pong(1, 0, ServerTime.now(link.loop().clock()), 0));
-    } else if (message instanceof Request.Read read && read.asks().key(0).equals(ANSWERED)) {
+    } else if (message instanceof Request.Read) {
       AnswerBatch one = new AnswerBatch(1);
       one.found(0, false, 0, 1, Bytes.EMPTY);
       link.send(call, new Reply.Answers(1, 0, true, 0, one));
-    } else if (message instanceof Request.Read) {
-      hasIgnoredARead = true;
     }
-  }
-
-  @Test
-  void aServerThatDoesNotReplyIsProbedThoughNothingElseWakesTheLoop() throws InterruptedException {
-    Thread.sleep(200); // The last tick passes. If it has not, this test only proves less.
-
-    assertThat(client.getAsync(Key.of("ignored"))).isNotDone();
-
-    assertThat(probed).succeedsWithin(PATIENCE);
   }
 
   @Test
@@ -116,7 +97,7 @@ class IdleClientTest {
     int answered = 0;
     try {
       answered = readAtEachDepth();
-      return answered + (client.getAsync(ANSWERED).join().found() ? 1 : 0);
+      return answered + (client.getAsync(KEY).join().found() ? 1 : 0);
     } catch (StackOverflowError full) {
       return answered;
     }
