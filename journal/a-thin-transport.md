@@ -52,7 +52,23 @@ The first sitting had a quiet host (6 s of waiting), 60,000 objects and four tur
 Its profile had 7% of the client's time in a burst waiting for a link's monitor, which then also guarded the batch. A thread could hold the loop's lock while it waited for another's `recv`. Hence `Outbox`.
 
 A third sitting, on 12 cores of a busy machine, woke the first spare at 6, 10 and 14 jobs. The client took 234, 226 and 216 µs a query, but the turns of each ranged over 35 µs or more, and the tails were noise. So it stays at 6.
-A quiet machine may yet show that 10 is better.
+A quiet machine may yet show that 10 is better. (It did: see the next section.)
+
+## When to wake the first spare
+
+A later profile showed where the spares' 45 µs go. Of the client's CPU, 6% was spinning for the loop's lock, 5% waking and parking spares, and 4% sleeping on that lock or on the queue's.
+A third of the queries send six messages, and so woke a spare by themselves. It arrived in time for two of them.
+
+One client switched its thresholds from turn to turn, with 60,000 objects and 100 MiB of copies. The host was busy for the first three of five rounds.
+
+| First spare; each next | Turns | Client's CPU, µs | Wake-ups | p50, ms | Steady p99 in the last two rounds | Burst p99 in those |
+|---|---|---|---|---|---|---|
+| 6; 6 | 10 | 264 (241 to 288) | 2.16 | 0.58 | 2.0 to 2.6 | 5.8 to 13 |
+| **10; 8** | 10 | 242 (225 to 273) | 1.79 | 0.64 | 2.2 to 2.3 | 5.3 to 12 |
+| 16; 8 | 5 | 233 (211 to 248) | 1.63 | 0.70 | 2.1; 2.2 | 8.6; 7.5 |
+| memcached | 5 | 397 (376 to 439) | 2.22 | 0.62 | 2.6; 2.5 | 12; 8.1 |
+
+Ten took less CPU than six in nine of ten pairs, and costs a tenth on the median. Sixteen gains little more, and costs another tenth.
 
 ## Where the rest goes
 
@@ -72,7 +88,7 @@ The largest single parts of our logic are the servers' lookup, at 5%, and the cl
 - `StackRoom` is 0.1% of the client.
 - Copying received values onto the heap was about 3% in the first sitting, or an eighth of the time under the lock. We did not move it outside. The benchmark's own callback holds the lock for twice as long.
 
-The burst's p99 is about the same for both systems. We guess that it is a pause of the client's collector, which gets 2 GB of values a second, but did not trace it.
+The burst's p99 is about the same for both systems. We guess that it is a pause of the client's collector, which gets 2 GB of values a second, but did not trace it. ([In part](warming-a-client-up.md#a-second-look): once the pauses were down to 4 ms, bursts still had 7 to 10.)
 
 ## What could go wrong, and what guards it
 
@@ -88,6 +104,12 @@ The burst's p99 is about the same for both systems. We guess that it is a pause 
 
 We planted five bugs, and the test for each failed: a close without the monitor, no flag around a send, a job that forgets an edge, a timer that does not look again, and too little room for a record.
 Lincheck cannot restore Netty's pool between its runs, so a wire takes its buffers through an interface.
+
+## Cold clusters on four cores
+
+`verify snapshots --short --seed 438896` had lost reads in its first seconds on four cores, where f7df50ab, from before this transport, had passed. We suspected the transport.
+We then alternated f7df50ab and 5fe57bb8 three times, on four cores of a crowded machine. Both failed each time, from 6 to 8 s on: the old build lost 19,691, 1,044 and 16,748 keys, and the new one 11,172, 39,381 and 9,481.
+So the failure is older than the transport, and these runs are too scattered to show a smaller difference. A dozen new JVMs under load [need more than four cores](a-starved-machine.md).
 
 ## One watchdog thread
 

@@ -69,3 +69,8 @@ The load is fixed, where 03daedd8 searched for Valkey's highest. A search takes 
 ## Not ported
 
 Compressing peers, limited links and `bench groups` need features that are not in the product. `bench roofline` became the floor of `app-server`, without its form for one server.
+
+## The quick form had too little data
+
+`--quick` had 100,000 objects, so its pool's keys recurred three times as often. Once the room for copies grew with use, the client kept many of them, and the rate per core read 2.0 times memcached's where the full form had about 1.4.
+A fixed room would have hidden any change to the room's growth. So `--quick` now has all 300,000 objects, and takes about 35 s longer.

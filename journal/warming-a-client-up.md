@@ -1,6 +1,6 @@
 # A client warms up in `ready()`
 
-Status: current. Links open by default. The rehearsal is off unless `warmUp` is set.
+Status: current. By default `ready()` opens the links and rehearses 6,000 calls.
 
 ## The problem
 
@@ -31,7 +31,9 @@ One cluster of 40 servers, and a new process on four cores for each figure, at 4
 
 A warm client needs 0.8 cores, so compilers are still at work. The application's own code is cold too, as is the benchmark's, which is why memcached's client misses the aim of 10 ms as well.
 
-## Why the rehearsal is off by default
+## Why the rehearsal was off for a while
+
+**Outdated** by the next section.
 
 On a quiet machine of 32 cores, with the thin transport, we alternated two builds on `bench app-server --tls --quick` with 30,000 objects and 33 s of warm-up.
 They also differed in [the two changes for spells](spells-of-writes.md), which should not touch these phases. Times are in ms.
@@ -48,13 +50,37 @@ They also differed in [the two changes for spells](spells-of-writes.md), which s
 No operation failed in either. The rehearsed client uses about 6% more CPU most of a minute later. We guess that its code was compiled for the rehearsal's profile, and did not trace it.
 A lasting cost to the main job outweighs two seconds, so we took back the default that we had first chosen. Links alone were timed only in the single run above.
 
+## A second look
+
+Our guess of a spoiled profile did not hold. We ran 12 turns of a client that had rehearsed 20,000 calls, on a quiet host, with the collector's log. Its steady p99 was 1.2 to 1.8 ms after a first turn of 2.6,
+and it took 267 µs a query. A client with no rehearsal took 262 just before, on a busier host.
+
+Its bursts had p99s of 19, 14, 8.3, 14, 10, 11, 14, 9.2, 7.4, 10, 9.2 and 8.2 ms, nothing like the 85 above. A burst allocates about half of the young generation, so whether a pause falls into it decides much of its p99.
+The first 16 pauses took 7 to 12 ms, and later ones 2 to 5, with or without a rehearsal: G1 moves the 20 MB that a process makes at its start fifteen times. The earlier runs had a few bursts each, probably among those pauses.
+We did not reproduce their 85 ms, so this explains the spread, and not that figure.
+
+The same sitting had three cold starts for each length, in turns. Its host was busy.
+
+| Calls rehearsed | Building and `ready()`, s | p99 of the first 2 s, ms |
+|---|---|---|
+| None | 1.0 to 1.1 | 299; 356; 276 |
+| 2,000 | 1.4 to 1.5 | 154; 69; 160 |
+| **6,000** | 1.7 to 2.0 | 41; 102; 95 |
+| 20,000 | 2.8 to 2.9 | 57; 101; 228 |
+| memcached | 1.9 to 2.2 | 32; 27; 32 |
+
+So the aim of 10 ms is missed by four to ten times, and memcached's client misses it too. In one profile of the first 300 ms after a short rehearsal, compilers had 59% of the process's CPU, and the loop's lock was held for four fifths of the time.
+The client has no copies yet, so all eight keys of a query travel, and many are stored. Netty's pool also takes its first chunks from the kernel, and branches that the rehearsal never took throw compiled code away.
+
 ## What it costs
 
-- With a rehearsal, `ready()` takes about 2 s longer, and 3 s at most. Only a JVM's first client rehearses. Later ones only open their links.
-- Up to eight servers send 350 MB in all, which is what such a client reads in a second. At most eight calls are open, so a busy server slows the rehearsal, and not the reverse.
+- With a rehearsal, `ready()` takes about 0.7 s longer, and 3 s at most. Only a JVM's first client rehearses. Later ones only open their links.
+- Up to eight servers send about 100 MB in all, which such a client reads in a third of a second. At most eight calls are open, so a busy server slows the rehearsal, and not the reverse.
 - Servers of 0.3.2 have no stand-in. The rehearsal then ends after a second.
 - Commands never call `ready()`, and the fault tests turn the warm-up off, so it costs CI next to nothing.
 
 ## Left
 
 Gateways and linked servers bring their own network, and do not rehearse. Blocking calls, listings and reads in steps are not rehearsed.
+
+We did not try the ahead-of-time cache for servers again, since it [gains nothing with ZGC](a-cold-cluster.md).
