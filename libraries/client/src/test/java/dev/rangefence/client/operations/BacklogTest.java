@@ -56,6 +56,7 @@ class BacklogTest {
   @AfterEach
   void end() throws IOException {
     open.close();
+    CompletableFuture.runAsync(() -> open.failAll(Failure.CLOSED), loop).join();
     client.close().syncUninterruptibly();
     server.close();
     listener.close();
