@@ -43,7 +43,7 @@ With the servers, we still take 1.30 times memcached's CPU when blocking, and 1.
 - A lightly loaded cache server takes 131 to 147 µs a query where memcached takes 106 to 111. That includes the commits of the workload's writes, its moves, and its lease.
 - The scoreboard had shown 4 to 5 times memcached's p99 for blocking calls, and we looked for a cause in them. There is none that we could find: over 12 s, the old form had 1.9 times, and futures 1.7.
   A row of the scoreboard is 2 s, and single turns here differ by up to five times. In a run on a crowded machine, the client's JVM still optimized up to ten methods a second in the timed turns, on the four cores that its 16 loops share.
-- The gateway is one more process on the way, so a query that travels pays for two round trips. We did not profile it again.
+- The gateway is one more process on the way, so a query that travels pays for two round trips. In one profile at this load, 57% of its CPU was system calls and waking, 8% the compiler, and no part of our logic over 5%. We left it as it is.
 
 ## What could go wrong
 
