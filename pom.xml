@@ -16,6 +16,7 @@
     <module>common/storage-client</module>
     <module>common/raft</module>
     <module>common/postgres</module>
+    <module>common/front</module>
     <!-- What applications link -->
     <module>libraries/client</module>
     <module>libraries/control</module>
@@ -151,6 +152,11 @@
       <dependency>
         <groupId>dev.rangefence</groupId>
         <artifactId>rangefence-raft</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.rangefence</groupId>
+        <artifactId>rangefence-front</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

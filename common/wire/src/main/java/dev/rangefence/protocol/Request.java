@@ -8,6 +8,7 @@ import dev.rangefence.core.Prefix;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.internal.Limits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -202,6 +203,13 @@ public sealed interface Request extends CacheMessage {
               return new Scan(fixed.interval, fixed.after);
             });
   }
+
+  /**
+   * Gets a {@link Reply.Page} with a row for each of these fronted keys, all of one instant (F6).
+   * Any server answers. A client sends it only after answers with the versions of fronted keys.
+   */
+  @Tag(50)
+  record ReadTogether(@AtMost(Fronted.MAX_KEYS_TOGETHER) List<Key> keys) implements Request {}
 
   /** Gets {@link CacheStats}. */
   @Tag(6)

@@ -1,0 +1,202 @@
+package dev.rangefence.front;
+
+import dev.rangefence.core.internal.Fronted;
+import dev.rangefence.postgres.Primary;
+import dev.rangefence.store.FrontedStore.Standing;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's commands. Each is one transaction, and one runs at a time in a database. */
+public final class FrontAdmin implements AutoCloseable {
+  /**
+   * @param key the form of its keys
+   * @param problem why it is not served from memory, or null if it is
+   */
+  public record Table(
+      String name, String table, String key, List<String> columns, @Nullable String problem) {}
+
+  /**
+   * @param relay the name of the cache server that is the relay, if one is
+   */
+  public record Status(@Nullable String relay, List<Table> tables) {}
+
+  /** A command was not carried out. The message says why. */
+  public static final class Refused extends RuntimeException {
+    Refused(String message, @Nullable Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  private interface Step {
+    void run() throws SQLException;
+  }
+
+  private static final String NO_PRIVILEGE = "42501";
+
+  /** An array of names as SQL reads them: folded to small letters, unless they are quoted. */
+  private static final String NAMES =
+      "array(select array_to_string(parse_ident(part), '.') from unnest(?::text[]) part)::name[]";
+
+  private final Session session;
+
+  public FrontAdmin(String url) {
+    this.session = new Session(Primary.at(url, false));
+  }
+
+  /**
+   * Fronts a table. The table and its columns are spelled as in SQL.
+   *
+   * @param columns those of the value; if empty, all that the table has now
+   */
+  public void add(String name, String table, List<String> by, List<String> columns) {
+    Step add =
+        () ->
+            session.run(
+                "select rangefence_front.add(?, ?::text::regclass, " + NAMES + ", " + NAMES + ")",
+                name,
+                table,
+                by.toArray(String[]::new),
+                columns.toArray(String[]::new));
+    transact(() -> {
+      install();
+      add.run();
+    });
+  }
+
+  private void install() throws SQLException {
+    if (!isGuarded()) {
+      installGuard();
+    }
+    if (!exists("rangefence_front")) {
+      session.run(Schemas.front());
+    }
+  }
+
+  /** It asks the catalog, since a schema with no event triggers could be anybody's. */
+  private boolean isGuarded() throws SQLException {
+    return isTrue(
+        """
+        2 = (select count(*) from pg_event_trigger
+          where evtenabled = 'A' and evtname in ('rangefence_before_ddl', 'rangefence_after_ddl'))
+        """);
+  }
+
+  private void installGuard() throws SQLException {
+    String role = session.text("select session_user").orElseThrow();
+    try {
+      session.run(Schemas.guardFor(role));
+    } catch (SQLException e) {
+      if (!NO_PRIVILEGE.equals(e.getSQLState())) {
+        throw e;
+      }
+      throw new Refused(
+          """
+          nothing was changed, since DDL could go unseen without two event triggers. Have a \
+          superuser run the statement that this prints, in the same database, and then repeat \
+          the command:
+
+            rangefence front setup --role '%s'\
+          """
+              .formatted(role.replace("'", "'\\''")),
+          e);
+    }
+  }
+
+  /** Has reads of the table go to the database, and its writers no longer wait. */
+  public void pause(String name) {
+    transact(() -> session.run("select rangefence_front.pause(?)", name));
+  }
+
+  /** Undoes {@link #pause}, and mends triggers that are missing or disabled. */
+  public void resume(String name) {
+    transact(() -> {
+      if (exists("rangefence_front") && !isGuarded()) {
+        installGuard();
+      }
+      session.run("select rangefence_front.resume(?)", name);
+    });
+  }
+
+  /** With the last table go both schemas and the event triggers. So does an unused set-up. */
+  public void remove(String name) {
+    String isEmpty = "not exists (select from rangefence_guard.fronted)";
+    transact(() -> {
+      if (!exists("rangefence_front") && !isGuarded()) {
+        throw new Refused(Session.NOTHING_FRONTED, null);
+      } else if (!isTrue(isEmpty)) {
+        session.run("select rangefence_front.remove(?)", name);
+      }
+      if (isTrue(isEmpty)) {
+        session.run(
+            "drop schema if exists rangefence_front cascade; select rangefence_guard.uninstall()");
+      }
+    });
+  }
+
+  public Status status() {
+    try (session) {
+      if (!exists("rangefence_front")) {
+        return new Status(null, List.of());
+      }
+      Standing standing = FrontedDatabase.standing(session, null);
+      Optional<String> relay =
+          session.text(
+              "select server from rangefence_front.relay, rangefence_front.own_locks where objid ="
+                  + " 1");
+      return new Status(
+          relay.orElse(null),
+          session.query(
+              """
+              select name, rangefence_guard.table_of(f), array_to_string(key_columns, '/'), value_columns::text[]
+              from rangefence_guard.fronted f order by name
+              """,
+              executed -> readTables(executed.getResultSet(), standing)));
+    } catch (SQLException e) {
+      throw new Refused(Session.describe(e), e);
+    }
+  }
+
+  private static List<Table> readTables(ResultSet rows, Standing standing) throws SQLException {
+    List<Table> tables = new ArrayList<>();
+    while (rows.next()) {
+      String name = rows.getString(1);
+      tables.add(
+          new Table(
+              name,
+              rows.getString(2),
+              Fronted.PREFIX + name + "/" + rows.getString(3),
+              List.of((String[]) rows.getArray(4).getArray()),
+              standing.problems().get(name)));
+    }
+    return tables;
+  }
+
+  private boolean exists(String schema) throws SQLException {
+    return session.text("select to_regnamespace(?::text)", schema).isPresent();
+  }
+
+  private boolean isTrue(String condition) throws SQLException {
+    return session.text("select 1 where " + condition).isPresent();
+  }
+
+  /** The table's users queue behind a command that waits for its lock, so that gives up soon. */
+  private void transact(Step step) {
+    try (session) {
+      session.run(
+          "begin; set local lock_timeout = '5s'; select pg_advisory_xact_lock(1380339200, 4)");
+      step.run();
+      session.run("commit");
+    } catch (SQLException e) {
+      throw new Refused(Session.describe(e), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}

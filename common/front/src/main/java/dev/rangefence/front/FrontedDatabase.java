@@ -1,0 +1,127 @@
+package dev.rangefence.front;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.postgres.Primary;
+import dev.rangefence.store.FrontedStore;
+import dev.rangefence.store.StoreUnavailable;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/** A cache server's six connections to the fronted database: lease, relay, and four for reads. */
+public final class FrontedDatabase implements FrontedStore {
+  private final DataSource source;
+  private final Readers readers;
+  private final Session leaseSession;
+  private final ExecutorService leaseThread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("front-lease").daemon().factory());
+  private @Nullable Relay relay;
+
+  /**
+   * Returns without waiting for the database to be reachable.
+   *
+   * @param tls whether the database must be verified, unless its address says otherwise
+   */
+  public FrontedDatabase(String url, boolean tls) {
+    this.source = Primary.at(url, tls);
+    this.readers = new Readers(source);
+    this.leaseSession = new Session(source);
+  }
+
+  @Override
+  public CompletableFuture<Standing> lease(ClusterId cluster) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            Schemas.check(leaseSession); // It may have been made anew since the session opened.
+            return standing(leaseSession, cluster);
+          } catch (SQLException e) {
+            if (Session.WRONG_SCHEMA.equals(e.getSQLState())) {
+              readers.reconnect();
+            }
+            throw failure(leaseSession, e);
+          }
+        },
+        leaseThread);
+  }
+
+  /** With no cluster, it is what the cluster that is served would be told. */
+  static Standing standing(Session session, @Nullable ClusterId cluster) throws SQLException {
+    try {
+      return session.query(
+          "select * from rangefence_front.lease(?)",
+          executed -> readStanding(Session.onlyRow(executed)),
+          cluster == null ? null : cluster.random());
+    } catch (SQLException e) {
+      if (Session.lacksSchema(e)) {
+        return new Standing(NO_GENERATION, Set.of(), Map.of());
+      }
+      throw e;
+    }
+  }
+
+  private static Standing readStanding(ResultSet row) throws SQLException {
+    String[] names = (String[]) row.getArray("names").getArray();
+    String[] troubles = (String[]) row.getArray("problems").getArray();
+    Set<String> kept = new TreeSet<>();
+    Map<String, String> problems = new TreeMap<>();
+    for (int i = 0; i < names.length; i++) {
+      if (troubles[i] == null) {
+        kept.add(names[i]);
+      } else {
+        problems.put(names[i], troubles[i]);
+      }
+    }
+    return new Standing(row.getLong("generation"), kept, problems);
+  }
+
+  /** What a reader is told. Unless it asked for something wrong, the session starts afresh. */
+  static StoreUnavailable failure(Session session, SQLException error) {
+    if (Session.isRejection(error)) {
+      return StoreUnavailable.rejected(Session.describe(error));
+    }
+    session.close();
+    return StoreUnavailable.unreachable(Session.describe(error));
+  }
+
+  @Override
+  public CompletableFuture<Filled> fill(Key key) {
+    return readers.fill(key);
+  }
+
+  @Override
+  public CompletableFuture<List<Bytes>> readTogether(List<Key> keys) {
+    return readers.readTogether(keys);
+  }
+
+  @Override
+  public synchronized void relayTo(Owners owners) {
+    stopRelay();
+    relay = new Relay(source, owners);
+  }
+
+  private synchronized void stopRelay() {
+    if (relay != null) {
+      relay.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    stopRelay();
+    readers.close();
+    leaseThread.execute(leaseSession::close);
+    leaseThread.shutdown();
+  }
+}

@@ -1,0 +1,90 @@
+package dev.rangefence.front;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.store.FrontedStore.Owners;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import javax.sql.DataSource;
+
+/**
+ * A thread that takes the relay's seat whenever that is free, runs {@link Rounds}, and opens
+ * generations (F8). It gives the seat up when its server stops being a working member.
+ */
+final class Relay implements AutoCloseable {
+  private static final Logger LOG = System.getLogger(Relay.class.getName());
+  private static final long PAUSE_MILLIS = 250;
+
+  private final Session session;
+  private final Owners owners;
+  private final Thread thread;
+  private String lastFailure = "";
+
+  Relay(DataSource source, Owners owners) {
+    this.session = new Session(source);
+    this.owners = owners;
+    this.thread = Thread.ofPlatform().name("front-relay").daemon().start(this::run);
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        try (session) {
+          sit();
+        } catch (SQLException e) {
+          report(e);
+        }
+        Thread.sleep(PAUSE_MILLIS);
+      }
+    } catch (InterruptedException closed) {
+      // The session has ended, and its locks with it.
+    }
+  }
+
+  private void sit() throws SQLException, InterruptedException {
+    ClusterId cluster = owners.cluster();
+    while (cluster != null && cluster.equals(owners.cluster())) {
+      // The database frees the seat of a process that is paused or cut off.
+      session.run("set idle_session_timeout = '1500ms'");
+      Optional<String> secret =
+          session.text("select rangefence_front.sit(?, ?)", cluster.random(), owners.name());
+      if (secret.isPresent()) {
+        LOG.log(Level.INFO, "this server is now the relay for the fronted tables");
+        lastFailure = "";
+        relay(cluster, new Rounds(session, owners, Long.parseLong(secret.get())));
+        return;
+      }
+      Thread.sleep(PAUSE_MILLIS);
+    }
+  }
+
+  private void relay(ClusterId cluster, Rounds rounds) throws SQLException, InterruptedException {
+    CompletableFuture<Optional<String>> trouble = owners.trouble();
+    long tendNanos = System.nanoTime();
+    while (cluster.equals(owners.cluster()) && !Thread.currentThread().isInterrupted()) {
+      rounds.turn();
+      if (trouble.isDone() && System.nanoTime() - tendNanos >= 0) {
+        session.run("select rangefence_front.tend(?)", trouble.resultNow().orElse(null));
+        trouble = owners.trouble();
+        tendNanos = System.nanoTime() + MILLISECONDS.toNanos(PAUSE_MILLIS);
+      }
+    }
+  }
+
+  private void report(SQLException error) {
+    String failure = Session.describe(error);
+    if (!failure.equals(lastFailure) && !Session.lacksSchema(error)) {
+      LOG.log(Level.WARNING, "this server cannot relay for the fronted tables: " + failure);
+    }
+    lastFailure = failure;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

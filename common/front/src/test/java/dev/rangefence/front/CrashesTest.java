@@ -1,0 +1,72 @@
+package dev.rangefence.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.postgres.Primary;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Leases from a former database may still run, so no commit on its successor may pass unseen. */
+final class CrashesTest extends Stage {
+  @Test
+  void aCrashStartsAClosing() throws Exception {
+    owner.run("truncate grants"); // Closed, which must not survive either.
+    server.sql("checkpoint");
+    server.close();
+    server = start("primary", 0);
+    assertThatACommitWaitsForAClosing(url("owner"), url("rangefence"));
+  }
+
+  @Test
+  void aCopyOfAClosedDatabaseStartsAClosing() throws Exception {
+    owner.run("truncate grants");
+    String copy = restoreCopy();
+    assertThatACommitWaitsForAClosing(copy + "owner", copy + "rangefence");
+  }
+
+  @Test
+  void aCopyOfAnOpenDatabaseHasAnotherGeneration() throws Exception {
+    FrontedDatabase copy = keep(new FrontedDatabase(restoreCopy() + "owner", false));
+    assertThat(copy.fill(Key.of("sql/acl/1")).join().generation())
+        .isNotEqualTo(standing().generation());
+    assertThat(copy.lease(CLUSTER).join().generation()).isNotEqualTo(standing().generation());
+  }
+
+  @Test
+  void aStandbyAnswersNothingAndStartsAClosingOncePromoted() throws Exception {
+    server.backUpTo(folder.resolve("standby"), true);
+    try (LocalPostgres standby = start("standby", 1, server.asPrimary())) {
+      String there = url("").replace(":" + server.port(), ":" + standby.port());
+      FrontedDatabase early = keep(new FrontedDatabase(there + "owner", false));
+      assertThatThrownBy(() -> early.fill(Key.of("sql/acl/1")).join())
+          .hasMessageContaining("standby");
+      standby.promote();
+      assertThatACommitWaitsForAClosing(there + "owner", there + "rangefence");
+    }
+  }
+
+  private String restoreCopy() {
+    String copy = databaseName + "copy";
+    server.sql("create database " + copy + " owner owner encoding UTF8 template template0");
+    server.runClient("pg_dump", "-f", "dump.sql", databaseName);
+    server.runClient("psql", "-v", "ON_ERROR_STOP=1", "-f", "dump.sql", copy);
+    return url("").replace(databaseName + "?", copy + "?");
+  }
+
+  private void assertThatACommitWaitsForAClosing(String ownerUrl, String superuserUrl)
+      throws SQLException {
+    superuser = keep(new Session(Primary.at(superuserUrl, false), false));
+    holdClosings();
+    CompletableFuture<Void> commit =
+        begin(
+            keep(new Session(Primary.at(ownerUrl, false), false)),
+            "reset all; insert into grants values (3)");
+    awaitClosing();
+    releaseClosings();
+    commit.join();
+  }
+}

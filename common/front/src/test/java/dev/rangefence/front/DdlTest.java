@@ -1,0 +1,210 @@
+package dev.rangefence.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.postgres.Primary;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class DdlTest extends Stage {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          truncate grants                                                    |
+          alter table grants alter privilege type text using 'none'          |
+          alter table grants disable trigger user                            | missing or disabled
+          alter table grants enable trigger rangefence_row_acl               | missing or disabled
+          drop trigger rangefence_truncate_acl on grants                     | missing or disabled
+          alter table grants rename securable to id                          | no column securable
+          alter table grants drop privilege                                  | no column privilege
+          alter table grants alter securable type text                       | now has type text
+          alter table grants enable row level security                       | row security
+          create table child() inherits (grants)                             | inherits
+          alter table grants rename to old; create table grants(like old)    | missing or disabled
+          drop table grants                                                  | no table
+          """)
+  void ddlThatCouldChangeAValueCommitsWhileNoLeaseRuns(String ddl, String problem)
+      throws Exception {
+    holdClosings();
+    CompletableFuture<Void> change = begin(owner, "begin; " + ddl);
+    awaitClosing();
+    releaseClosings();
+    change.join();
+    reopen();
+    assertThat(standing().generation()).isZero();
+    assertThat(standing().problems().get("acl")).contains("DDL or TRUNCATE is open");
+
+    owner.run("commit");
+    reopen();
+    assertThat(standing().generation()).isNotZero();
+    if (problem == null) {
+      assertThat(standing().kept()).containsExactly("acl");
+    } else {
+      assertThat(standing().problems().get("acl")).contains(problem);
+    }
+  }
+
+  @Test
+  void otherDdlLeavesTheGenerationOpen() throws Exception {
+    long generation = standing().generation();
+    owner.run(
+        """
+        alter table grants add since date default now(), drop note; create index on grants(securable);
+        create table other(); drop table other; create temp table scratch(); analyze grants
+        """);
+    owner.run("vacuum full grants");
+    assertThat(standing().generation()).isEqualTo(generation);
+  }
+
+  @Test
+  void writersOutliveChangesToTheKeyColumn() throws Exception {
+    Session writer = login("writer");
+    write(writer, "insert into grants values (3)");
+    owner.run("alter table grants alter securable type bigint");
+    reopen();
+    assertThat(write(writer, "insert into grants values (9000000000)"))
+        .containsExactly("acl/9000000000");
+
+    owner.run("alter table grants rename securable to id");
+    write(writer, "insert into grants values (4)");
+    write(login("writer"), "insert into grants values (5)");
+    assertThatThrownBy(() -> read("acl/4")).hasMessageContaining("securable does not exist");
+  }
+
+  @Test
+  void aKeyColumnThatIsSwappedForAnotherIsFollowed() throws Exception {
+    Session writer = login("writer");
+    write(writer, "insert into grants values (3)");
+    owner.run("alter table grants rename securable to old; alter table grants add securable int");
+    reopen();
+    assertThat(write(writer, "insert into grants(old, securable) values (4, 5)"))
+        .containsExactly("acl/5");
+  }
+
+  @Test
+  void aSnapshotFromBeforeTheTableWasFrontedHidesNoDdl() throws Exception {
+    owner.run("create table late(id int)");
+    owner.run("begin isolation level repeatable read; select 1");
+    admin.add("late", "late", List.of("id"), List.of());
+    reopen();
+    owner.run("alter table late disable trigger user");
+    reopen();
+    assertThat(standing().generation()).isZero();
+  }
+
+  private void frontPartitions() throws SQLException {
+    owner.run(
+        """
+        create table parts(id int) partition by list (id);
+        create table one partition of parts for values in (1);
+        insert into parts values (1)
+        """);
+    admin.add("parts", "parts", List.of("id"), List.of());
+    reopen();
+  }
+
+  @Test
+  void aNewPartitionGetsItsTriggers() throws Exception {
+    frontPartitions();
+    owner.run("create table two partition of parts for values in (2)");
+    reopen();
+    assertThat(standing().kept()).contains("parts");
+    assertThat(write(owner, "update parts set id = 2")).containsExactly("parts/1", "parts/2");
+    owner.run("truncate two");
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  void noLeaseRunsWhenAConcurrentDetachHidesItsRows() throws Exception {
+    frontPartitions();
+    Session reader = login("owner");
+    reader.run("begin; select from parts"); // The command waits for this, between its two commits.
+    holdClosings();
+    CompletableFuture<Void> detach =
+        begin(owner, "ALTER TABLE parts Detach\nPARTITION one /**/ CONCURRENTLY");
+    awaitClosing();
+    assertThat(read("parts/1")).isEqualTo("[{\"id\":1}]");
+
+    releaseClosings();
+    await("exists (select from pg_inherits where inhdetachpending)");
+    reopen();
+    assertThat(read("parts/1")).isEqualTo("[]");
+    assertThat(standing().problems().get("parts")).contains("being detached");
+
+    reader.run("commit");
+    detach.join();
+    reopen();
+    assertThat(standing().kept()).contains("parts");
+  }
+
+  @Test
+  void aPlanFromAnOlderSnapshotShowsNoPartitionThatIsBeingDetached() throws Exception {
+    frontPartitions();
+    String read = "select value from rangefence_front.read('{parts/1}')";
+    Session blocker = login("owner");
+    blocker.run("begin; select from parts");
+    Session server = keep(new Session(Primary.at(url("owner"), false)));
+    server.run("begin isolation level repeatable read; select 1"); // As a statement that is slow.
+    CompletableFuture<Void> detach =
+        begin(owner, "alter table parts detach partition one concurrently");
+    await("exists (select from pg_inherits where inhdetachpending)");
+    assertThat(server.text(read)).contains("[{\"id\":1}]");
+    server.run("commit");
+
+    assertThat(server.text(read)).contains("[]");
+    blocker.run("commit");
+    detach.join();
+  }
+
+  @Test
+  void aReadNeverFindsATableEmptyThatWasTruncatedAndFilled() throws Exception {
+    rewrite("lock_tables", "begin", "begin set lock_timeout = 0;");
+    owner.run("begin; truncate grants; insert into grants values (1, 'carol')");
+    var values = cache.readTogether(List.of(Key.of("sql/acl/1")));
+    await("exists (select from pg_locks where not granted and locktype = 'relation')");
+    owner.run("commit");
+    assertThat(values.join().getFirst().toUtf8()).contains("carol");
+  }
+
+  @Test
+  void ddlThatSeemedHarmlessKeepsTheNextGenerationFromOpening() throws Exception {
+    owner.run("create schema aside; create table aside.t(id int)");
+    admin.add("t", "aside.t", List.of("id"), List.of());
+    owner.run("alter schema aside rename to away");
+    reopen();
+    Session slow = login("owner");
+    slow.run("begin; alter table away.t disable trigger user; insert into away.t values (1)");
+    assertThat(standing().kept()).containsExactly("acl");
+
+    owner.run("alter schema away rename to aside");
+    reopen();
+
+    assertThat(standing().kept()).isEmpty();
+    slow.run("commit");
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  @Test
+  void withoutItsEventTriggerNothingIsKept() throws Exception {
+    superuser.run("alter event trigger rangefence_after_ddl disable");
+    assertThat(standing().generation()).isZero();
+    reopen();
+    assertThat(standing().problems().get("acl")).contains("event trigger");
+    assertThatThrownBy(() -> admin.resume("acl")).hasMessageContaining("front setup");
+
+    superuser.run(Schemas.guardFor("owner"));
+    admin.resume("acl");
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+  }
+}

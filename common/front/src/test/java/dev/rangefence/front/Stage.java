@@ -1,0 +1,226 @@
+package dev.rangefence.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.node.PortClaim;
+import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.postgres.Primary;
+import dev.rangefence.store.FrontedStore;
+import dev.rangefence.store.FrontedStore.Filled;
+import dev.rangefence.store.FrontedStore.Standing;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A real PostgreSQL, whose table {@code grants} an ordinary role has fronted as {@code acl}. The
+ * test plays the relay, a round at a time. A closing waits for a lock that the test may hold, in
+ * place of its 2.3 s.
+ */
+abstract class Stage implements FrontedStore.Owners {
+  static final ClusterId CLUSTER = new ClusterId(1, 77);
+  private static final int CLOSING_LOCK = 4242;
+  private static final AtomicInteger DATABASES = new AtomicInteger();
+
+  @TempDir static Path folder;
+  static PortClaim ports;
+  static LocalPostgres server;
+
+  final String databaseName = "db" + DATABASES.incrementAndGet();
+  final List<String> dropped = new ArrayList<>();
+
+  /** The drops of these keys complete when the test says so. */
+  final Map<String, CompletableFuture<Void>> heldDrops = new HashMap<>();
+
+  private final List<AutoCloseable> opened = new ArrayList<>();
+  Session owner;
+  Session superuser;
+  Session relay;
+  Rounds rounds;
+  FrontAdmin admin;
+  FrontedDatabase cache;
+
+  @BeforeAll
+  static void startServer() {
+    ports = PortClaim.any(2);
+    server = start("primary", 0);
+    server.sql("create role owner login; create role writer login");
+  }
+
+  static LocalPostgres start(String name, int port, String... settings) {
+    String all = "fsync=off\nmax_prepared_transactions=4\n" + String.join("\n", settings);
+    return LocalPostgres.start(folder.resolve(name), ports.port(port), List.of(), all);
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+    ports.close();
+  }
+
+  @BeforeEach
+  void frontATable() throws SQLException {
+    server.sql("create database " + databaseName + " owner owner encoding UTF8 template template0");
+    owner = login("owner");
+    superuser = login("rangefence");
+    admin = keep(new FrontAdmin(url("owner")));
+    cache = keep(new FrontedDatabase(url("owner"), false));
+    owner.run(
+        """
+        create table grants(securable int, grantee text, privilege text, note text);
+        insert into grants values (1, 'alice', 'read'), (2, 'bob', 'read');
+        grant all on grants to writer
+        """);
+    superuser.run(Schemas.guardFor("owner"));
+    rewrite(
+        "close_generation",
+        "pg_sleep(0.05)",
+        "pg_advisory_lock_shared(%d), pg_advisory_unlock_shared(%<d)".formatted(CLOSING_LOCK));
+    superuser.run("alter function rangefence_guard.close_generation set lock_timeout = 0");
+    addAcl();
+    sit(CLUSTER);
+    reopen();
+  }
+
+  void addAcl() {
+    admin.add("acl", "grants", List.of("securable"), List.of("grantee", "privilege"));
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable each : opened) {
+      each.close();
+    }
+  }
+
+  final void rewrite(String function, String old, String replacement) throws SQLException {
+    String text =
+        owner
+            .text("select pg_get_functiondef(oid) from pg_proc where proname = ?", function)
+            .orElseThrow();
+    assertThat(text).contains(old);
+    superuser.run(text.replace(old, replacement));
+  }
+
+  final String url(String user) {
+    return "jdbc:postgresql://127.0.0.1:" + server.port() + "/" + databaseName + "?user=" + user;
+  }
+
+  final <T extends AutoCloseable> T keep(T closeable) {
+    opened.add(closeable);
+    return closeable;
+  }
+
+  final Session login(String user) throws SQLException {
+    Session session = keep(new Session(Primary.at(url(user), false), false));
+    session.run("reset all");
+    return session;
+  }
+
+  final void sit(ClusterId cluster) throws SQLException {
+    relay = login("owner");
+    String secret =
+        relay.text("select rangefence_front.sit(?, 'cache-1')", cluster.random()).orElseThrow();
+    rounds = new Rounds(relay, this, Long.parseLong(secret));
+  }
+
+  final void reopen() throws SQLException {
+    relay.run("select rangefence_front.tend(null)");
+  }
+
+  final void holdClosings() throws SQLException {
+    superuser.run("select pg_advisory_lock(?)", CLOSING_LOCK);
+  }
+
+  final void releaseClosings() throws SQLException {
+    superuser.run("select pg_advisory_unlock(?)", CLOSING_LOCK);
+  }
+
+  final void awaitClosing() throws SQLException {
+    await("exists (select from pg_locks where not granted and objid = " + CLOSING_LOCK + ")");
+  }
+
+  final void await(String condition) throws SQLException {
+    superuser.run(
+        "do $$ begin while not (%s) loop perform pg_sleep(0.005); end loop; end $$"
+            .formatted(condition));
+  }
+
+  /** Starts statements that may have to wait for the test. */
+  static CompletableFuture<Void> begin(Session session, String sql) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            session.run(sql);
+          } catch (SQLException e) {
+            throw new IllegalStateException(e);
+          }
+        },
+        task -> Thread.ofPlatform().daemon().start(task));
+  }
+
+  final void relayUntil(CompletableFuture<?> done) throws Exception {
+    while (!done.isDone()) {
+      rounds.turn();
+    }
+    done.join();
+  }
+
+  /** Runs statements beside a relay that works, and returns the keys that they had dropped. */
+  final List<String> write(Session session, String sql) throws Exception {
+    dropped.clear();
+    relayUntil(begin(session, sql));
+    return dropped.stream().distinct().toList();
+  }
+
+  final Standing standing() {
+    return cache.lease(CLUSTER).join();
+  }
+
+  final Filled fill(String key) {
+    return cache.fill(Key.of("sql/" + key)).join();
+  }
+
+  final String read(String key) {
+    return fill(key).value().toUtf8();
+  }
+
+  @Override
+  public final CompletableFuture<Void> drop(List<Key> keys) {
+    List<String> names = keys.stream().map(key -> key.toUtf8().substring("sql/".length())).toList();
+    dropped.addAll(names);
+    return CompletableFuture.allOf(
+        names.stream()
+            .filter(heldDrops::containsKey)
+            .map(heldDrops::get)
+            .toArray(CompletableFuture[]::new));
+  }
+
+  @Override
+  public final String name() {
+    return "cache-1";
+  }
+
+  @Override
+  public final ClusterId cluster() {
+    return CLUSTER;
+  }
+
+  @Override
+  public final CompletableFuture<Optional<String>> trouble() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+}

@@ -1,0 +1,174 @@
+package dev.rangefence.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.link.ClusterId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class WritersTest extends Stage {
+  private static final String REVOKE = "update grants set privilege = 'none' where securable = 1";
+
+  @Test
+  void aCommitWaitsForItsDropAndNothingIsKeptMeanwhile() throws Exception {
+    long generation = standing().generation();
+    assertThat(fill("acl/1").generation()).isEqualTo(generation).isNotZero();
+    heldDrops.put("acl/1", new CompletableFuture<>());
+
+    CompletableFuture<Void> commit = begin(login("writer"), REVOKE);
+    relayUntilDropOf("acl/1");
+    rounds.turn();
+    rounds.turn();
+    assertThat(commit).as("an open gate is no proof").isNotDone();
+    assertThat(read("acl/1")).isEqualTo("[{\"grantee\":\"alice\",\"privilege\":\"read\"}]");
+    assertThat(fill("acl/1").generation()).isZero();
+    assertThat(fill("acl/2").generation()).isEqualTo(generation);
+    assertThat(write(owner, "delete from grants where securable = 2")).containsExactly("acl/2");
+
+    heldDrops.get("acl/1").complete(null);
+    relayUntil(commit);
+    assertThat(read("acl/1")).contains("none");
+    assertThat(read("acl/2")).isEqualTo("[]");
+    assertThat(fill("acl/1").generation()).isEqualTo(generation);
+  }
+
+  private void relayUntilDropOf(String key) throws Exception {
+    while (!dropped.contains(key)) {
+      rounds.turn();
+    }
+  }
+
+  @Test
+  void everyWayOfWritingDropsTheOldKeyAndTheNew() throws Exception {
+    assertThat(write(owner, "update grants set securable = -7 where securable = 1"))
+        .containsExactly("acl/1", "acl/-7");
+    assertThat(write(owner, "insert into grants values (3), (null)")).containsExactly("acl/3");
+    assertThat(
+            write(
+                owner,
+                "merge into grants using (select 3 n) s on securable = n when matched then delete"))
+        .containsExactly("acl/3");
+    assertThat(write(superuser, "copy grants (securable) from program 'echo 4'"))
+        .containsExactly("acl/4");
+    assertThat(
+            write(
+                superuser, "set session_replication_role = replica; insert into grants values (5)"))
+        .containsExactly("acl/5");
+    assertThat(
+            write(
+                owner, "begin isolation level serializable; insert into grants values (6); commit"))
+        .containsExactly("acl/6");
+  }
+
+  @Test
+  void aRollbackToASavepointLosesNoIntent() throws Exception {
+    write(
+        owner, "begin; " + REVOKE + "; savepoint s; set constraints all immediate; rollback to s");
+    assertThat(fill("acl/1").generation()).isNotZero();
+    assertThat(write(owner, "commit")).containsExactly("acl/1");
+  }
+
+  @Test
+  void aPreparedTransactionKeepsItsIntents() throws Exception {
+    assertThat(write(owner, "begin; " + REVOKE + "; prepare transaction 'p'"))
+        .containsExactly("acl/1");
+    assertThat(fill("acl/1").generation()).isZero();
+    owner.run("commit prepared 'p'");
+    assertThat(fill("acl/1").generation()).isNotZero();
+  }
+
+  @Test
+  void aBulkJobDropsEveryKeyWithFewLocks() throws Exception {
+    Session writer = login("writer");
+    write(writer, "begin; set constraints all immediate");
+    List<String> keys =
+        new ArrayList<>(write(writer, "insert into grants select generate_series(1, 5000)"));
+    assertThat(fill("acl/4000").generation()).isZero();
+    assertThat(owner.text("select count(*) < 64 from pg_locks where locktype = 'advisory'"))
+        .contains("t");
+    keys.addAll(write(writer, "commit"));
+    assertThat(Set.copyOf(keys))
+        .isEqualTo(
+            IntStream.rangeClosed(1, 5000).mapToObj(n -> "acl/" + n).collect(Collectors.toSet()));
+  }
+
+  @Test
+  void aBulkJobWithSlowRoundsClosesOnceAndNothingIsKeptUntilItCommits() throws Exception {
+    rewrite("tell", "waited < 5", "waited <= 0");
+    owner.run("begin; insert into grants select generate_series(1, 500)");
+    assertThat(write(owner, "set constraints all immediate")).hasSizeBetween(1, 40);
+    assertThat(standing().generation()).isZero();
+
+    reopen();
+    holdClosings();
+    owner.run("insert into grants select generate_series(501, 1000)");
+    assertThat(standing().generation()).isNotZero();
+    assertThat(fill("acl/1000").generation()).isZero();
+    owner.run("commit");
+    assertThat(write(owner, REVOKE)).containsExactly("acl/1");
+  }
+
+  @Test
+  void aWriterThatIsNotAnsweredEndsTheGenerationAndCommits() throws Exception {
+    rewrite("tell", "'10 s'", "'0 s'");
+    long generation = standing().generation();
+    holdClosings();
+    CompletableFuture<Void> commit = begin(login("writer"), "set lock_timeout = 1; " + REVOKE);
+    awaitClosing();
+    assertThat(standing().generation()).isZero();
+    assertThat(read("acl/1")).contains("read");
+
+    releaseClosings();
+    commit.join();
+    holdClosings();
+    owner.run("delete from grants"); // Later writers wait for nothing.
+    reopen();
+    assertThat(standing().generation()).isNotZero().isNotEqualTo(generation);
+  }
+
+  @Test
+  void aTransactionThatLosesItsListEndsTheGeneration() throws Exception {
+    write(owner, "begin; set constraints all immediate; delete from grants; reset all; commit");
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  void theApplicationsLastvalIsLeftAlone() throws Exception {
+    owner.run("create sequence ids start 900");
+    write(owner, "insert into grants values (nextval('ids'))");
+    assertThat(owner.text("select lastval()")).contains("900");
+  }
+
+  @Test
+  void aRelayOfAnEarlierSchemaDoesNothing() throws Exception {
+    admin.remove("acl");
+    superuser.run(Schemas.guardFor("owner"));
+    addAcl();
+    // With the old secret, it would drop other keys than those that it acknowledges.
+    assertThatThrownBy(rounds::turn).hasMessageContaining("is not the relay");
+    assertThatThrownBy(this::reopen).hasMessageContaining("is not the relay");
+  }
+
+  @Test
+  void anotherClustersRelayEndsTheGenerationBeforeItAcknowledges() throws Exception {
+    ClusterId other = new ClusterId(2, 78);
+    assertThat(cache.lease(other).join().problems())
+        .containsEntry("acl", "the database serves another cluster");
+    assertThat(owner.text("select rangefence_front.sit(78, 'other')")).isEmpty();
+
+    relay.close();
+    await("not exists (select from rangefence_front.own_locks)");
+    sit(other);
+    assertThat(owner.text("select rangefence_guard.state() = rangefence_guard.closed()"))
+        .contains("t");
+    reopen();
+    assertThat(standing().generation()).isZero();
+    assertThat(cache.lease(other).join().generation()).isNotZero();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.rangefence.core.internal;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import java.util.random.RandomGenerator;
+
+/**
+ * The keys and versions of fronted tables. A key is {@code sql/NAME/PARTS}, but only in a cluster
+ * that fronts a database, so clients go by an answer's version.
+ *
+ * <p>Such a version is random, below five high bits that no token reaches. It names one sight of a
+ * value, and says nothing of order.
+ */
+public final class Fronted {
+  public static final String PREFIX = "sql/";
+  public static final int MAX_KEY_BYTES = 512;
+
+  /** As many as one snapshot may have. */
+  public static final int MAX_KEYS_TOGETHER = 8192;
+
+  private static final int RANDOM_BITS = 58;
+  private static final long KEPT = 0b11100;
+  private static final long FLEETING = 0b11101;
+
+  private Fronted() {}
+
+  public static boolean hasPrefix(Key key) {
+    return hasPrefix(Raw.array(key), 0, key.length());
+  }
+
+  public static boolean hasPrefix(byte[] array, int from, int length) {
+    return length >= PREFIX.length()
+        && array[from] == 's'
+        && array[from + 1] == 'q'
+        && array[from + 2] == 'l'
+        && array[from + 3] == '/';
+  }
+
+  /** The name under which the table of a key with the prefix is fronted. */
+  public static String nameOf(Key key) {
+    return key.toUtf8().split("/", 3)[1];
+  }
+
+  /**
+   * @param kept whether the value is made an entry, so that the version can be confirmed later
+   */
+  public static Version freshVersion(boolean kept, RandomGenerator random) {
+    long bits = random.nextLong() >>> (Long.SIZE - RANDOM_BITS);
+    return new Version(((kept ? KEPT : FLEETING) << RANDOM_BITS) | bits);
+  }
+
+  public static boolean isVersion(long version) {
+    return version >>> RANDOM_BITS == KEPT || isFleeting(version);
+  }
+
+  /** Whether the answer was true at one instant, and no server will ever confirm it (F5). */
+  public static boolean isFleeting(long version) {
+    return version >>> RANDOM_BITS == FLEETING;
+  }
+}
