@@ -20,6 +20,7 @@ final class Owner implements DataPath {
   final List<String> events = new ArrayList<>();
   boolean finishesPrefetches = true;
   boolean finishesRecalls = true;
+  boolean fronts;
   long shed;
   CompletableFuture<Void> writesSettle = CompletableFuture.completedFuture(null);
 
@@ -55,6 +56,12 @@ final class Owner implements DataPath {
 
   boolean writes(long position) {
     return serves(position) && agent.nextVersion(agent.tenureAt(position), position) != null;
+  }
+
+  @Override
+  public void reserveFronted(Runnable done) {
+    fronts = true;
+    done.run();
   }
 
   @Override

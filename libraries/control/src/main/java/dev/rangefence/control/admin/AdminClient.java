@@ -187,6 +187,17 @@ public final class AdminClient implements AutoCloseable {
     return order(new AdminMessage.Open());
   }
 
+  /** Whether the keys under {@code sql/} are reserved for fronted tables (F10). */
+  public CompletableFuture<Boolean> fronts() {
+    return ask(new AdminMessage.AskFronts(), AdminMessage.Fronts.class)
+        .thenApply(AdminMessage.Fronts::on);
+  }
+
+  /** Completes once no server that has a lease answers such a key from storage. */
+  public CompletableFuture<Void> reserveFronted() {
+    return order(new AdminMessage.ReserveFronted());
+  }
+
   /** Returns a token that nobody holds: above all issued so far, and below all later ones (G6). */
   public CompletableFuture<Token> takeFloor() {
     return ask(new TakeFloor(), Floor.class).thenApply(Floor::token);

@@ -29,6 +29,7 @@ public sealed interface AdminMessage {
         || this instanceof ListRanges
         || this instanceof ListExpired
         || this instanceof AskVersion
+        || this instanceof AskFronts
         || this instanceof AskClosed;
   }
 
@@ -95,6 +96,16 @@ public sealed interface AdminMessage {
 
   @Tag(49)
   record AtVersion(ClusterVersion version) implements AdminMessage {}
+
+  @Tag(70)
+  record AskFronts() implements AdminMessage {}
+
+  @Tag(71)
+  record Fronts(boolean on) implements AdminMessage {}
+
+  /** Gives the keys under {@code sql/} to fronted tables, for good (F10). */
+  @Tag(72)
+  record ReserveFronted() implements AdminMessage {}
 
   /** Gives up what this instance of the database lacks. For any other, it gets {@link Loss}. */
   @Tag(30)

@@ -144,6 +144,13 @@ public sealed interface LeaseMessage {
   @Tag(50)
   record Ruled(long round, Ruling ruling) implements LeaseMessage {}
 
+  /**
+   * From the leader: that the cluster fronts tables, before the welcome or when it begins to (F10).
+   * From a server, in each session: that it goes by that.
+   */
+  @Tag(70)
+  record Fronts() implements LeaseMessage {}
+
   /** The controllers have committed this mark for the instance of the latest {@link Ruled} (H8). */
   @Tag(51)
   record Recorded(CommitMark mark) implements LeaseMessage {}

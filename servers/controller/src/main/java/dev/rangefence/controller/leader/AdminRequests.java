@@ -63,6 +63,8 @@ final class AdminRequests {
       case AdminMessage.AskVersion _ -> reply(new AdminMessage.AtVersion(leader.state.version()));
       case AdminMessage.FinishUpgrade _ -> leader.upgrades.finish();
       case AdminMessage.Open _ -> leader.opening.open();
+      case AdminMessage.AskFronts _ -> reply(new AdminMessage.Fronts(leader.state.fronts()));
+      case AdminMessage.ReserveFronted _ -> leader.frontedPrefix.reserve();
       case AdminMessage.TakeFloor _ ->
           leader
               .leaderTerm

@@ -47,6 +47,7 @@ public final class Leader {
   final Opening opening;
   final Upgrades upgrades;
   final Fencer fencer;
+  final FrontedPrefix frontedPrefix;
   final Mover mover;
   final Fitness fitness;
   final Loads loads;
@@ -104,6 +105,7 @@ public final class Leader {
     this.upgrades = new Upgrades(leaderTerm, state, leases);
     this.mover = new Mover(leaderTerm, state, leases, marker);
     this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
+    this.frontedPrefix = new FrontedPrefix(leaderTerm, state, leases);
     this.fitness = new Fitness(leaderTerm, state.ranges(), leases, store);
     this.loads = new Loads(state);
     this.pinned = new PinnedRanges(leaderTerm);

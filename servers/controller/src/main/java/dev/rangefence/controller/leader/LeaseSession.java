@@ -83,6 +83,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           link.send(new LeaseMessage.Closed(false)); // 0.3.2 takes no welcome for that news.
         }
       }
+      case LeaseMessage.Fronts _ -> leader.frontedPrefix.onConfirmed(from);
       case LeaseMessage.AwaitsAdmission _ -> {
         if (leader.history != null) {
           leader.history.onAwaitsAdmission();
@@ -150,6 +151,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     known.closed = leader.state.closed();
     if (known.closed) {
       link.send(new LeaseMessage.Closed(true));
+    }
+    if (leader.state.fronts()) {
+      link.send(new LeaseMessage.Fronts());
     }
     List<Grant> grants =
         leader.state.ranges().ownedBy(known.id()).stream().map(leader.state::grantOf).toList();

@@ -58,6 +58,9 @@ final class ServerRecord {
   /** Whether it may still take the cluster for closed (I9). */
   boolean closed;
 
+  /** Whether it has told this leader that it knows of fronted tables (F10). */
+  boolean fronts;
+
   /** How many ranges the sharder has moved away from it. */
   int relieved;
 

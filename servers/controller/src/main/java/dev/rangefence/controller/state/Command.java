@@ -139,6 +139,10 @@ public sealed interface Command {
   @Tag(32)
   record SetClosed(boolean on) implements Command {}
 
+  /** The keys under {@code sql/} are those of fronted tables, for good (F10). */
+  @Tag(70)
+  record ReserveFronted() implements Command {}
+
   /** If lease {@code to} has ended or is drained by then, the range goes to nobody. */
   record Handover(Claim claim, long to) {}
 }

@@ -39,6 +39,10 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   @Tag(5)
   record Version5(Version3 rest, boolean closed, ClusterVersion version) implements Stored {}
 
+  /** Written only once the cluster fronts tables, which is all that it adds. */
+  @Tag(6)
+  record Version6(Version5 rest) implements Stored {}
+
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Command> COMMANDS = Codec.of(Command.class);
 
@@ -90,10 +94,9 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     Version3 whole = new Version3(rest, state.doubts().image(), state.drainedProcesses());
     Stored plain = state.doubts().isEmpty() && state.drainedProcesses().isEmpty() ? rest : whole;
     Stored old = state.closed() ? new Version4(whole) : plain;
-    Stored stored =
-        state.version() == ClusterVersion.V0_3
-            ? old
-            : new Version5(whole, state.closed(), state.version());
+    Version5 versioned = new Version5(whole, state.closed(), state.version());
+    Stored current = state.fronts() ? new Version6(versioned) : versioned;
+    Stored stored = state.version() == ClusterVersion.V0_3 ? old : current;
     return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
   }
 
@@ -108,6 +111,11 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
               restored(rest, doubts, drained);
           case Version4(Version3 whole) -> restored(new Version5(whole, true, ClusterVersion.V0_3));
           case Version5 stored -> restored(stored);
+          case Version6(Version5 rest) -> {
+            ControllerState fronting = restored(rest);
+            fronting.apply(new Command.ReserveFronted());
+            yield fronting;
+          }
         };
   }
 

@@ -79,6 +79,7 @@ public final class ControllerState {
   private ClusterVersion version = ClusterVersion.V0_3;
   private Instance database;
   private volatile WitnessState witnessState;
+  private boolean fronts;
   private Effects effects = new Effects();
 
   ControllerState(Image image) {
@@ -250,6 +251,11 @@ public final class ControllerState {
     return sharderOn;
   }
 
+  /** Whether the keys under {@code sql/} are reserved for fronted tables (F10). */
+  public boolean fronts() {
+    return fronts;
+  }
+
   /** The database's instance that was last admitted, and the mark of what is acknowledged (H1). */
   public Instance database() {
     return database;
@@ -297,6 +303,10 @@ public final class ControllerState {
           holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
       case Command.SetSharder sharder -> sharderOn = sharder.on();
       case Command.SetClosed(boolean on) -> closed = on;
+      case Command.ReserveFronted _ -> {
+        fronts = true;
+        version = version.max(ClusterVersion.V0_4); // Rebuilt controllers have forgotten both.
+      }
       case Command.TakeFloor _ -> {
         effects.result = issueToken().value();
         doubts.noteFloor(lastToken);
