@@ -33,6 +33,10 @@
       <artifactId>rangefence-postgres</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-front</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -1,8 +1,11 @@
 package dev.rangefence.cache;
 
+import dev.rangefence.cache.front.Front;
 import dev.rangefence.cache.handover.Donor;
 import dev.rangefence.cache.handover.HandoverMessage;
 import dev.rangefence.cache.handover.Prefetcher;
+import dev.rangefence.cache.keys.Decline;
+import dev.rangefence.cache.keys.Fronting;
 import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.KeySets;
 import dev.rangefence.cache.keys.Shards;
@@ -32,12 +35,15 @@ import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.FrontedStore;
 import dev.rangefence.store.Store;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cache server, made of plain interfaces: it owns no thread, socket or clock. This class connects
@@ -53,14 +59,17 @@ public final class Cache {
   private final Shards shards;
   private final Donor donor;
   private final Prefetcher prefetcher;
+  private final @Nullable Front front;
   private final MapWatchers watchers = new MapWatchers();
 
   private Cache(
       CacheSettings settings,
       Ownership ownership,
       Store.Opener stores,
+      @Nullable FrontedStore fronted,
       List<Loop> loops,
       Network network,
+      Server server,
       MeterRegistry meters) {
     this.settings = settings;
     this.firstLoop = loops.getFirst();
@@ -69,6 +78,7 @@ public final class Cache {
             ownership,
             new Entries(settings.memoryBytes(), settings.indexBytes(), loops, settings.linked()),
             new KeySets(),
+            new Fronting(fronted),
             new Transfers(),
             new ReadLeases(settings.leaseTableBytes(), firstLoop),
             new WritePauses(),
@@ -88,6 +98,20 @@ public final class Cache {
             shards,
             settings.memoryBytes(),
             settings.handoverBytes());
+    this.front =
+        fronted == null ? null : new Front(shared, shards, network, server, firstLoop, meters);
+  }
+
+  /** Starts a cache that fronts no database. */
+  public static Cache start(
+      CacheSettings settings,
+      Ownership ownership,
+      Store.Opener stores,
+      List<Loop> loops,
+      Network network,
+      Server server,
+      MeterRegistry meters) {
+    return start(settings, ownership, stores, null, loops, network, server, meters);
   }
 
   /**
@@ -99,13 +123,14 @@ public final class Cache {
       CacheSettings settings,
       Ownership ownership,
       Store.Opener stores,
+      @Nullable FrontedStore fronted,
       List<Loop> loops,
       Network network,
       Server server,
       MeterRegistry meters) {
     Invariant.check(
         loops.size() == settings.loops(), "a cache has the loops that its settings name");
-    Cache cache = new Cache(settings, ownership, stores, loops, network, meters);
+    Cache cache = new Cache(settings, ownership, stores, fronted, loops, network, server, meters);
     CacheMeters.register(cache, settings, meters);
     StatsGatherer stats = new StatsGatherer(ownership::runAside, cache::stats);
     server.serve(
@@ -132,6 +157,13 @@ public final class Cache {
   /** Throws if a structure is unsound. Call it only while none of the cache's loops is running. */
   public void checkInvariants() {
     shards.checkInvariants();
+  }
+
+  /** Which fronted tables are not served from memory here, and why. */
+  public Optional<String> frontProblem() {
+    return Optional.ofNullable(shared.fronting().objection())
+        .map(Decline::cause)
+        .or(() -> Optional.ofNullable(front).flatMap(Front::problem));
   }
 
   public long count(Count count) {
@@ -190,6 +222,9 @@ public final class Cache {
   public CompletableFuture<Void> close() {
     shared.ownership().close();
     prefetcher.close();
+    if (front != null) {
+      front.close();
+    }
     return shards.close().thenRun(shared.entries()::close);
   }
 
@@ -199,6 +234,8 @@ public final class Cache {
 
   /** The cache's part in each step of a move (L6). */
   private final class Changes implements DataPath {
+    private @Nullable CompletableFuture<Void> reserved;
+
     @Override
     public long shedCount() {
       return count(Count.SHED) + shards.loopOverloads();
@@ -259,6 +296,15 @@ public final class Cache {
     @Override
     public void leaseChanged(boolean valid) {
       shards.ownershipChanged();
+    }
+
+    @Override
+    public void reserveFronted(Runnable done) {
+      if (reserved == null) {
+        shared.fronting().reserve();
+        reserved = shared.leases().recall(Interval.ALL);
+      }
+      reserved.thenRun(done);
     }
 
     @Override

@@ -40,6 +40,12 @@ final class CacheMeters {
         cache,
         each -> each.shared().leases().count(),
         meters);
+    gauge(
+        "front.trouble",
+        "1 while a fronted table is not served from memory here",
+        cache,
+        each -> each.frontProblem().isPresent() ? 1 : 0,
+        meters);
   }
 
   private static void gauge(

@@ -13,6 +13,7 @@ import dev.rangefence.node.Host;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.ExternalStorage;
+import dev.rangefence.store.FrontedStore;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Cache} on real threads and sockets. */
 public final class CacheNode implements RunningNode {
@@ -29,13 +31,19 @@ public final class CacheNode implements RunningNode {
   private final Host host;
   private final CacheSettings settings;
   private final Supplier<Store.Opener> storage;
+  private final @Nullable FrontedStore fronted;
   private final Loop leaseLoop;
   private final List<Loop> loops;
   private final ClusterMember member;
   private volatile Store.Opener stores;
   private boolean hasLived;
 
-  private CacheNode(Host host, CacheSettings settings, Supplier<Store.Opener> storage) {
+  private CacheNode(
+      Host host,
+      CacheSettings settings,
+      Supplier<Store.Opener> storage,
+      @Nullable FrontedStore fronted) {
+    this.fronted = fronted;
     this.host = host;
     this.settings = settings;
     this.storage = storage;
@@ -55,8 +63,18 @@ public final class CacheNode implements RunningNode {
    *     ExternalStorage}, which is told instead
    */
   public static CacheNode start(Host host, CacheSettings settings, Supplier<Store.Opener> storage) {
+    return start(host, settings, storage, null);
+  }
+
+  /** The same for a server that may front a database. */
+  public static CacheNode start(
+      Host host,
+      CacheSettings settings,
+      Supplier<Store.Opener> storage,
+      @Nullable FrontedStore fronted) {
     Compression.load(); // Before the node is ready, so that no request waits for it.
-    CacheNode node = new CacheNode(host, settings, storage);
+    CacheNode node = new CacheNode(host, settings, storage, fronted);
+    host.addHealthNote("front", () -> node.cache().frontProblem());
     host.addHealthCheck("lease", node.member::trouble);
     host.addHealthNote("storage", () -> node.member.life().agent().storageTrouble());
     host.addHealthNote("witness", () -> node.stores.witnessTrouble());
@@ -94,7 +112,8 @@ public final class CacheNode implements RunningNode {
     return new ClusterMember.Life(
         agent,
         store,
-        Cache.start(settings, agent, stores, loops, host.network(), host.server(), host.meters()));
+        Cache.start(
+            settings, agent, stores, fronted, loops, host.network(), host.server(), host.meters()));
   }
 
   private CompletableFuture<Void> warmUp() {
@@ -157,5 +176,8 @@ public final class CacheNode implements RunningNode {
       closed.join();
     }
     stores.close();
+    if (fronted != null) {
+      fronted.close();
+    }
   }
 }

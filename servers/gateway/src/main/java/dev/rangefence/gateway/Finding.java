@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Versioned;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -17,14 +18,18 @@ sealed interface Finding {
 
   List<Versioned> values();
 
-  /** Values count too, since the next step may reach another cluster that has the same versions. */
+  /**
+   * Values count too, since the next step may reach another cluster that has the same versions. A
+   * fronted key's version does not, since each read from its database has a new one (F5).
+   */
   default void addTo(MessageDigest sha) {
     if (this instanceof OfPrefix listed) {
       sha.update(listed.digest.getBytes(US_ASCII));
     }
     for (Versioned each : values()) {
       long version = each.found() ? each.version().value() : 0;
-      sha.update(ByteBuffer.allocate(12).putLong(version).putInt(each.length()).array());
+      long counted = Fronted.isVersion(version) ? 1 : version;
+      sha.update(ByteBuffer.allocate(12).putLong(counted).putInt(each.length()).array());
       if (each.found()) {
         sha.update(Raw.array(each.value()));
       }

@@ -1,5 +1,6 @@
 package dev.rangefence.launcher;
 
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ParseResult;
@@ -9,17 +10,27 @@ public final class StoreAddress {
   private StoreAddress() {}
 
   public static void check(@Nullable String url) {
+    check("store", url);
+  }
+
+  /** The same for any setting that names a database. */
+  public static void check(String setting, @Nullable String url) {
     if (url != null && !url.startsWith("jdbc:postgresql:")) {
       throw new IllegalArgumentException(
-          "--store (or RANGEFENCE_STORE) takes jdbc:postgresql://HOST:PORT/DATABASE");
+          "--%s (or RANGEFENCE_%<S) takes jdbc:postgresql://HOST:PORT/DATABASE".formatted(setting));
     }
   }
 
   public static void refusePasswordInFlag(ParseResult typed) {
-    if (typed.matchedOptionValue("--store", "").toLowerCase(Locale.ROOT).contains("password=")) {
-      throw new IllegalArgumentException(
-          "every user of this machine can read a flag: set the password as PGPASSWORD, or, for a"
-              + " node or 'cluster up', the whole address as RANGEFENCE_STORE");
+    for (String setting : List.of("store", "front")) {
+      if (String.valueOf(typed.<Object>matchedOptionValue("--" + setting, ""))
+          .toLowerCase(Locale.ROOT)
+          .contains("password=")) {
+        throw new IllegalArgumentException(
+            "every user of this machine can read a flag: set the password as PGPASSWORD, or, for a"
+                + " node or 'cluster up', the whole address as RANGEFENCE_"
+                + setting.toUpperCase(Locale.ROOT));
+      }
     }
     typed.subcommands().forEach(StoreAddress::refusePasswordInFlag);
   }

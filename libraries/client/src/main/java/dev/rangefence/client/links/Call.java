@@ -78,4 +78,9 @@ public abstract class Call {
 
   /** Whether nobody waits for the reply any longer. */
   public abstract boolean abandoned();
+
+  /** No answer of the reply in hand ended before this time (S4, S8). */
+  public long trueUntilNanos() {
+    return sentNanos;
+  }
 }

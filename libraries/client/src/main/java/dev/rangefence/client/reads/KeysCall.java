@@ -326,8 +326,8 @@ public final class KeysCall extends Call {
     return last;
   }
 
-  /** No answer of the reply in hand ended before this time (S4, S8). */
-  long trueUntilNanos() {
+  @Override
+  public long trueUntilNanos() {
     return sentNanos + warrantyNanos;
   }
 

@@ -9,6 +9,7 @@ import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -38,6 +39,9 @@ public final class Query<T> extends AdmittedRead<T> {
 
   /** The slots that a later round still waits for. The first waits for those with no answer. */
   private boolean[] confirming = NO_SLOTS;
+
+  /** Those of them that a {@link FrontedCall} is out for. */
+  private @Nullable BitSet together;
 
   /** Whether a server has told it of a large value. */
   boolean awaitsLarge;
@@ -175,7 +179,7 @@ public final class Query<T> extends AdmittedRead<T> {
       pauses.request(set);
     }
     for (int slot = 0; slot < set.size(); slot++) {
-      if (isOpen(slot)) {
+      if (isOpen(slot) && (together == null || !together.get(slot))) {
         reads.route(this, slot, 0, false);
       }
     }
@@ -208,7 +212,7 @@ public final class Query<T> extends AdmittedRead<T> {
    * Takes an answer that it {@link #needs}. Once the frame that it came in has been gone through,
    * the caller must call {@link #outliveFrame}.
    */
-  void answer(int slot, long version, Payload value, long fromNanos, KeysCall call, long group) {
+  void answer(int slot, long version, Payload value, long fromNanos, Call call, long group) {
     int heldBytes = set.value(slot).length();
     latestFrom = Math.max(latestFrom, fromNanos - startNanos);
     record(slot, version, value, fromNanos, call.trueUntilNanos(), group);
@@ -336,8 +340,9 @@ public final class Query<T> extends AdmittedRead<T> {
       pauses = pauses == null ? new PauseRequests(reads, future, startNanos) : pauses;
       pauses.turnOn();
     }
+    together = FrontedCall.startIfDue(reads, this);
     for (int slot = 0; slot < confirming.length; slot++) {
-      if (set.needsConfirming(slot)) {
+      if (set.needsConfirming(slot) || together.get(slot)) {
         confirming[slot] = true;
         openCount++;
       }

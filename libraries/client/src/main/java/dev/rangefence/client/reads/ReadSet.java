@@ -240,6 +240,16 @@ public final class ReadSet {
     }
   }
 
+  /**
+   * Readies a slot for an answer with a new version, so that an equal value contradicts nothing
+   * (F6). The old answer's times go, since the key may have changed and changed back.
+   */
+  void renameIfEqual(int slot, long version, Bytes value, long nowNanos) {
+    if (holdsValues() && keep(slot).equals(value)) {
+      put(slot, version, value, nowNanos - startNanos, Long.MIN_VALUE, Spans.ALONE);
+    }
+  }
+
   private void put(int slot, long encoded, Payload value, long from, long until, long group) {
     quietKeyChanged |= isQuiet(slot) && from > timed(slot).from() && from > -QUIET_NANOS;
     answered += isAnswered(slot) ? 0 : 1;

@@ -96,19 +96,23 @@ public final class Arrival {
     return closed || succession != null;
   }
 
-  /** On the loop of the hint's key, where no write can begin meanwhile. */
-  synchronized boolean vouchesFor(Entry hint, Tenure tenure) {
+  /**
+   * On the loop of the hint's key, where no write can begin meanwhile.
+   *
+   * @param generation the one that a hint of a {@linkplain Fronting fronted} key must be of, else 0
+   */
+  synchronized boolean vouchesFor(Entry hint, Tenure tenure, long generation) {
     return succession != null
         && succession.to().id() == tenure.id()
-        && isOfLastTenure(hint, succession.from())
+        && isOfLastTenure(hint, succession.from(), generation)
         && !wasWrittenBySender(hint.hash(), succession.written())
         && !ownWrites.mayHave(hint.hash());
   }
 
-  private boolean isOfLastTenure(Entry hint, List<Tenure.Run> tenures) {
+  private boolean isOfLastTenure(Entry hint, List<Tenure.Run> tenures, long generation) {
     for (Tenure.Run run : tenures) {
       if (run.interval().contains(hint.position())) {
-        return labels.getOrDefault(run.id(), 0L) == hint.tenureId();
+        return labels.getOrDefault(Fronting.label(run.id(), generation), 0L) == hint.tenureId();
       }
     }
     return false;

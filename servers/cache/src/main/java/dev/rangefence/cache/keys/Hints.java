@@ -94,20 +94,26 @@ final class Hints {
    */
   private boolean needsCheck(Entry entry) {
     Tenure tenure = shard.unbrokenTenureAt(entry.position());
-    if (tenure == null || Hits.belongsTo(entry, tenure.id())) {
+    boolean fronted = tenure != null && shard.fronting().covers(entry);
+    if (tenure == null || Hits.belongsTo(entry, labelIn(tenure.id(), fronted))) {
       return false;
     }
     Arrival arrival = shard.transfers().arrivalLabelled(entry.tenureId());
     if (arrival == null) {
-      return true;
+      return !fronted; // Storage knows no version of a fronted key.
     }
     boolean settled = arrival.isSettled();
-    if (settled && arrival.vouchesFor(entry, tenure)) {
-      entry.setTenureId(tenure.id());
+    long label = labelIn(tenure.id(), fronted);
+    if (settled && arrival.vouchesFor(entry, tenure, label ^ tenure.id())) {
+      entry.setTenureId(label);
       shard.counters().add(Count.HANDOVER_ADOPTED);
       return false;
     }
-    return settled;
+    return settled && !fronted;
+  }
+
+  private long labelIn(long tenureId, boolean fronted) {
+    return fronted ? shard.fronting().labelIn(tenureId) : tenureId;
   }
 
   private void noteLate(Key key) {
@@ -253,6 +259,7 @@ final class Hints {
 
   private boolean isCurrent(Entry entry) {
     Tenure tenure = shard.ownership().tenureAt(entry.position());
-    return tenure != null && Hits.belongsTo(entry, tenure.id());
+    return tenure != null
+        && Hits.belongsTo(entry, labelIn(tenure.id(), shard.fronting().covers(entry)));
   }
 }

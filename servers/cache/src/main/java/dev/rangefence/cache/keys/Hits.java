@@ -24,7 +24,7 @@ public final class Hits implements AutoCloseable {
   Hits(Shared shared) {
     this.shared = shared;
     this.entries = shared.entries();
-    this.lease = shared.ownership().lease();
+    this.lease = shared.lease();
     this.pin = entries.pin();
   }
 
@@ -75,7 +75,7 @@ public final class Hits implements AutoCloseable {
   public long absence(AskTable keys, int index, long sinceNanos) {
     long position = keys.position(index);
     long bound = bound(position, keys.hash(index));
-    long place = shared.vouchFor(position, keys.hash(index), entries.locate(keys, index));
+    long place = shared.vouchFor(keys, index, entries.locate(keys, index));
     return absence(bound, position, place, sinceNanos);
   }
 
@@ -102,7 +102,7 @@ public final class Hits implements AutoCloseable {
   /** Whether {@code version} is the key's latest, and its range is not about to move (L6). */
   public boolean mayLease(AskTable keys, int index, long version) {
     long position = keys.position(index);
-    long place = shared.vouchFor(position, keys.hash(index), entries.locate(keys, index));
+    long place = shared.vouchFor(keys, index, entries.locate(keys, index));
     return place != Entries.NOWHERE
         && entries.at(place).versionValue() == version
         && shared.ownership().isServing(position);

@@ -75,7 +75,7 @@ final class Lookups {
     }
     Touch.keep(touched);
     for (int i = 0; i < count; i++) {
-      places[i] = shared.vouchFor(keys.position(from + i), keys.hash(from + i), places[i]);
+      places[i] = shared.vouchFor(keys, from + i, places[i]);
     }
   }
 }

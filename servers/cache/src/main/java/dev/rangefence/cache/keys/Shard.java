@@ -40,6 +40,7 @@ final class Shard {
   private final Claims claims = new Claims();
   private final Writes writes;
   private final Listings listings;
+  private final FrontedKeys fronted;
   private final Map<Integer, WriteWindow> writeWindows;
   private boolean closed;
 
@@ -66,12 +67,16 @@ final class Shard {
     this.backupReads = new BackupReads(this, new ReadQueues(this, windows, true));
     this.overlaps = new Overlaps(this);
     this.silence = new StorageSilence(loop, shared.ownership(), windows);
+    this.fronted = new FrontedKeys(this, shared);
     this.listings = new Listings(this, listingMemory);
   }
 
   void read(Key key, Reader reader) {
     if (closed) {
       reader.declined(Decline.UNAVAILABLE);
+      return;
+    } else if (fronting().covers(key)) {
+      fronted.read(key, List.of(reader));
       return;
     }
     Tenure tenure = unbrokenTenureAt(key.position());
@@ -210,6 +215,14 @@ final class Shard {
   WriteWindow writeWindowAt(long position) {
     return writeWindows.computeIfAbsent(
         store.groupOf(position), _ -> new WriteWindow(loop.clock().nanos()));
+  }
+
+  FrontedKeys fronted() {
+    return fronted;
+  }
+
+  Fronting fronting() {
+    return shared.fronting();
   }
 
   Listings listings() {

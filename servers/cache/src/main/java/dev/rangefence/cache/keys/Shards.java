@@ -87,6 +87,15 @@ public final class Shards {
     }
   }
 
+  /**
+   * Has this server and its clients forget a fronted key, and says whether it is the owner (F3).
+   */
+  public CompletableFuture<Boolean> drop(Key key) {
+    Shard shard = shards.get(numberOf(key.position()));
+    return CompletableFuture.completedFuture(key)
+        .thenComposeAsync(shard.fronted()::drop, shard.loop());
+  }
+
   /** Answers with a page that is current at some moment after this call. */
   public void list(PageRequest request, PageReader reader) {
     PageReader counted = leaving.before(reader);
@@ -94,6 +103,8 @@ public final class Shards {
     shared.ownership().recordLoad(position, LISTING_LOAD);
     if (waitingReaders.incrementAndGet() > MAX_WAITING_READERS) {
       counted.declined(Decline.OVERLOADED);
+    } else if (shared.fronting().covers(request.prefix().asKey())) {
+      counted.declined(Fronting.READ_ONLY);
     } else {
       Shard shard = shards.get(numberOf(position));
       shard.loop().execute(() -> shard.listings().list(request, counted));

@@ -4,12 +4,14 @@ import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.cache.stats.KeySamples;
 import dev.rangefence.cache.stats.Latencies;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Clock;
+import dev.rangefence.protocol.AskTable;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.RangeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ public record Shared(
     Ownership ownership,
     Entries entries,
     KeySets keySets,
+    Fronting fronting,
     Transfers transfers,
     ReadLeases leases,
     WritePauses pauses,
@@ -33,24 +36,36 @@ public record Shared(
     return new Hits(this);
   }
 
+  /** What hits and read leases rest on: {@link Ownership#lease}, and a fronted database's (F7). */
+  public Lease lease() {
+    return fronting.limit(ownership.lease());
+  }
+
   /**
    * What the cache knows of {@code key} in the tenure that holds it now: its entry's place, {@link
    * Entries#ABSENT} (C9), or {@link Entries#NOWHERE}. This is the "same tenure" of C1, so the
    * tenure is looked at last.
    */
   long locate(Key key) {
-    return vouchFor(key.position(), key.hashCode(), entries.locate(key));
+    return vouchFor(key.position(), key.hashCode(), fronting.covers(key), entries.locate(key));
   }
 
   /** The same, given the {@code place} that the index has just given for the key. */
-  long vouchFor(long position, int hash, long place) {
+  long vouchFor(AskTable keys, int index, long place) {
+    return vouchFor(keys.position(index), keys.hash(index), fronting.covers(keys, index), place);
+  }
+
+  private long vouchFor(long position, int hash, boolean fronted, long place) {
     long tenureId = ownership.unbrokenTenureIdAt(position);
     if (tenureId == 0) {
       return Entries.NOWHERE;
-    } else if (place != Entries.NOWHERE && Hits.belongsTo(entries.at(place), tenureId)) {
+    }
+    long label = fronted ? fronting.labelIn(tenureId) : tenureId;
+    if (place != Entries.NOWHERE && Hits.belongsTo(entries.at(place), label)) {
       return place;
     }
-    return keySets.ruleOut(position, hash, tenureId)
+    return !fronted
+            && keySets.ruleOut(position, hash, tenureId)
             && ownership.unbrokenTenureIdAt(position) == tenureId
         ? Entries.ABSENT
         : Entries.NOWHERE;

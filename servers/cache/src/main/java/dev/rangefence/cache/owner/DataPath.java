@@ -61,6 +61,14 @@ public interface DataPath {
     return 0;
   }
 
+  /**
+   * The cluster has reserved the keys of fronted tables (F10). Run {@code done} once no copy that
+   * came from storage can be served for one. It may come again.
+   */
+  default void reserveFronted(Runnable done) {
+    done.run();
+  }
+
   /** There is a newer {@link Ownership#map}. */
   void mapChanged();
 }

@@ -68,6 +68,7 @@ public final class OwnerAgent implements Ownership {
   private Timer sweeper = Timer.NONE;
   private int nextSlice;
   private long lastChange;
+  private boolean fronts;
   private boolean leaving;
   private @Nullable Departure departure;
   private @Nullable Warmth warmth;
@@ -397,6 +398,7 @@ public final class OwnerAgent implements Ownership {
           }
           storageWatch.proveReachable(keeper::renewNow);
           holdings.reset(welcome.grants(), keeper.lease());
+          confirmFronting();
         }
         case Assigned assigned -> {
           Invariant.check(assigned.number() == ++lastChange, "changes apply in order (L5)");
@@ -408,6 +410,10 @@ public final class OwnerAgent implements Ownership {
           confirm(closed);
         }
         case LeaseMessage.AtVersion news -> clusterVersion = clusterVersion.max(news.version());
+        case LeaseMessage.Fronts _ -> {
+          fronts = true;
+          confirmFronting();
+        }
         case Release release -> holdings.release(release.claim());
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());
@@ -430,6 +436,13 @@ public final class OwnerAgent implements Ownership {
       openness = openness.afterHearing(closed);
       if (closed) {
         confirm(true);
+      }
+    }
+
+    private void confirmFronting() {
+      DataPath cache = dataPath;
+      if (fronts && cache != null) {
+        cache.reserveFronted(() -> loop.execute(() -> keeper.send(new LeaseMessage.Fronts())));
       }
     }
 

@@ -1,6 +1,7 @@
 package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.keys.Decline;
+import dev.rangefence.cache.keys.Fronting;
 import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.LoopDelay;
 import dev.rangefence.cache.keys.Shards;
@@ -98,7 +99,9 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   /** Refuses the call if not. Ask on arrival, and again before a reply that has waited. */
   boolean mayAnswer(long call, Request request) {
-    Decline why = permission.objectionTo(request);
+    Decline objection = permission.objectionTo(request);
+    Decline why =
+        objection == null && shared.fronting().isWrite(request) ? Fronting.READ_ONLY : objection;
     if (why != null) {
       refuse(call, why);
     }
@@ -131,6 +134,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.ReadWithPages mixed ->
           new ReadCall(this, call, mixed.read(), new AskedPages(mixed)).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
+      case Request.ReadTogether read -> new TogetherCall(this, call, read).start();
       case Request.Write write ->
           shards.write(
               write,
@@ -190,7 +194,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   }
 
   private void pong(long call) {
-    long leaseNanos = extendLeases(shared.ownership().lease().nanosLeft());
+    long leaseNanos = extendLeases(shared.lease().nanosLeft());
     ServerTime now = ServerTime.now(link.loop().clock());
     link.send(call, new Reply.Pong(mapEpoch(), leaseNanos, now, holder.recallsSent()));
   }

@@ -3,7 +3,14 @@ package dev.rangefence.launcher.roles;
 import dev.rangefence.cache.CacheNode;
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.front.FrontedDatabase;
 import dev.rangefence.launcher.Converters;
+import dev.rangefence.launcher.StoreAddress;
+import dev.rangefence.node.Host;
+import dev.rangefence.node.StartupException;
+import dev.rangefence.postgres.UnfitDatabaseException;
+import dev.rangefence.store.FrontedStore;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +50,14 @@ public final class CacheCommand extends MemberCommand {
               + " ${DEFAULT-VALUE}).")
   private boolean compression = true;
 
+  @Option(
+      names = "--front",
+      paramLabel = "JDBC_URL",
+      description =
+          "A PostgreSQL database whose tables are read as the keys under sql/. Give every cache"
+              + " server the same.")
+  private @Nullable String frontUrl;
+
   public CacheCommand() {
     super(Role.CACHE, 7200);
   }
@@ -50,6 +65,7 @@ public final class CacheCommand extends MemberCommand {
   @Override
   Starter prepare() {
     store.check();
+    StoreAddress.check("front", frontUrl);
     CacheSettings settings =
         new CacheSettings(memoryBytes, threads, handoverBytes, Runtime.getRuntime().maxMemory());
     MachineMemory.require(
@@ -60,9 +76,21 @@ public final class CacheCommand extends MemberCommand {
     HeapLimit.aimFor(settings.heapBytes(0));
     return process -> {
       CacheNode node =
-          CacheNode.start(process.host(), settings, () -> store.open(process.host(), compression));
+          CacheNode.start(
+              process.host(),
+              settings,
+              () -> store.open(process.host(), compression),
+              front(process.host()));
       node.watchHeapNeed(HeapLimit::aimFor);
       return node;
     };
+  }
+
+  private @Nullable FrontedStore front(Host host) {
+    try {
+      return frontUrl == null ? null : new FrontedDatabase(frontUrl, host.security().enabled());
+    } catch (UnfitDatabaseException e) {
+      throw new StartupException("--front: " + e.getMessage(), e);
+    }
   }
 }

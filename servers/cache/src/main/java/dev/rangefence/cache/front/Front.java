@@ -1,0 +1,93 @@
+package dev.rangefence.cache.front;
+
+import dev.rangefence.cache.front.DropMessage.Drop;
+import dev.rangefence.cache.front.DropMessage.Dropped;
+import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Server;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** What a cache server runs besides, if its cluster fronts a database. */
+public final class Front {
+  private static final Duration METER_PAUSE = Duration.ofSeconds(1);
+
+  private final Shards shards;
+  private final Drops drops;
+  private final GenerationLease lease;
+  private final Counter dropped;
+  private final Timer metering;
+
+  public Front(
+      Shared shared,
+      Shards shards,
+      Network network,
+      Server server,
+      Loop loop,
+      MeterRegistry meters) {
+    this.shards = shards;
+    this.drops = new Drops(shared, network, loop);
+    this.lease = new GenerationLease(shared, drops::cluster, loop);
+    this.dropped =
+        Counter.builder("rangefence.front.drops")
+            .description("Fronted keys that this server was told to drop")
+            .register(meters);
+    MultiGauge inMemory =
+        MultiGauge.builder("rangefence.front.in.memory")
+            .description("1 if this server serves the fronted table from memory")
+            .register(meters);
+    this.metering = loop.every(METER_PAUSE, () -> inMemory.register(gaugeRows(), true));
+    server.answer(DropMessage.PROTOCOL, loop, (_, request) -> drop(((Drop) request).keys()));
+    shared.fronting().store().relayTo(drops);
+  }
+
+  private List<MultiGauge.Row<?>> gaugeRows() {
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    lease
+        .tables()
+        .forEach((name, why) ->
+            rows.add(MultiGauge.Row.of(Tags.of("table", name), why.isEmpty() ? 1 : 0)));
+    return rows;
+  }
+
+  private CompletableFuture<Dropped> drop(List<Key> keys) {
+    dropped.increment(keys.size());
+    List<CompletableFuture<Boolean>> owned = keys.stream().map(shards::drop).toList();
+    return CompletableFuture.allOf(owned.toArray(CompletableFuture[]::new))
+        .thenApply(_ ->
+            new Dropped(
+                IntStream.range(0, keys.size())
+                    .filter(i -> !owned.get(i).resultNow())
+                    .mapToObj(keys::get)
+                    .toList()));
+  }
+
+  /** Which tables this server reads from the database, and why. For any thread. */
+  public Optional<String> problem() {
+    StringJoiner all = new StringJoiner("; ");
+    lease
+        .tables()
+        .forEach((name, why) ->
+            why.ifPresent(it -> all.add(name + " is not served from memory: " + it)));
+    return lease.silence().or(() -> Optional.of(all.toString()).filter(text -> !text.isEmpty()));
+  }
+
+  public void close() {
+    metering.cancel();
+    lease.close();
+    drops.close();
+  }
+}
