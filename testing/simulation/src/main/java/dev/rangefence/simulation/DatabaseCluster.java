@@ -140,6 +140,7 @@ final class DatabaseCluster implements AutoCloseable {
             addressesOf(controllers),
             CacheSettings.defaults().withLoops(1).withMemoryBytes(1 << 20),
             stores(process),
+            null,
             List.of(process.newLoop()));
     everyCache.add(life.cache());
     return life;

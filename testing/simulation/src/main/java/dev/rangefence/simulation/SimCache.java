@@ -11,6 +11,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.FrontedStore;
 import dev.rangefence.store.Store;
 import dev.rangefence.testkit.SimProcess;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -24,6 +25,7 @@ record SimCache(SimProcess process, ClusterMember member) {
       List<Address> controllers,
       CacheSettings settings,
       Store.Opener stores,
+      @Nullable FrontedStore fronted,
       List<Loop> loops) {
     Store store = stores.open(process.loop());
     OwnerAgent agent =
@@ -37,7 +39,15 @@ record SimCache(SimProcess process, ClusterMember member) {
             process.loop(),
             store);
     Cache cache =
-        Cache.start(settings, agent, stores, loops, process, process, new CompositeMeterRegistry());
+        Cache.start(
+            settings,
+            agent,
+            stores,
+            fronted,
+            loops,
+            process,
+            process,
+            new CompositeMeterRegistry());
     return new ClusterMember.Life(agent, store, cache);
   }
 

@@ -66,6 +66,7 @@ final class SimCluster {
 
   final Store observerStore;
 
+  private final @Nullable SimFrontedDatabase fronted;
   private final Path disk;
   private final Tally tally;
   private ControllerSettings controllerSettings;
@@ -94,12 +95,16 @@ final class SimCluster {
   }
 
   SimCluster(SimWorld world, Path disk, Tally tally, @Nullable Shape shape, boolean shortestTerm) {
-    this(world, disk, tally, shape, shortestTerm, true);
+    this(world, disk, tally, shape, shortestTerm, true, null);
+  }
+
+  static SimCluster fronting(SimFrontedDatabase database, SimWorld world, Path disk, Tally tally) {
+    return new SimCluster(world, disk, tally, null, true, true, database);
   }
 
   /** Nodes on which no cluster has been created. */
   static SimCluster unfounded(SimWorld world, Path disk) {
-    return new SimCluster(world, disk, new Tally(), null, false, false);
+    return new SimCluster(world, disk, new Tally(), null, false, false, null);
   }
 
   private SimCluster(
@@ -108,7 +113,9 @@ final class SimCluster {
       Tally tally,
       @Nullable Shape shape,
       boolean shortestTerm,
-      boolean founded) {
+      boolean founded,
+      @Nullable SimFrontedDatabase fronted) {
+    this.fronted = fronted;
     RandomGenerator random = world.random();
     this.world = world;
     this.disk = disk;
@@ -378,7 +385,12 @@ final class SimCluster {
 
   private ClusterMember.Life startLife(SimProcess process, List<Loop> loops) {
     return SimCache.startLife(
-        process, controllerAddresses(), cacheSettings, stores(process), loops);
+        process,
+        controllerAddresses(),
+        cacheSettings,
+        stores(process),
+        fronted == null ? null : fronted.storeOf(process),
+        loops);
   }
 
   private Store.Opener stores(SimProcess process) {

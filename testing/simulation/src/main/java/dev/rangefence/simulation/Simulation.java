@@ -45,6 +45,9 @@ public final class Simulation {
   /** Under seeds this far from zero, clients also list so often that they lease the pages. */
   static final long LEASED_PAGES_FROM = 2_000_000;
 
+  /** Under seeds this far from zero, the cluster also fronts a table. */
+  static final long FRONTED_FROM = 50_000_000;
+
   private static final Duration FAULTS = Duration.ofSeconds(20);
   private static final Duration RECOVERY = Duration.ofSeconds(30);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(20);
@@ -62,7 +65,13 @@ public final class Simulation {
   private Simulation(
       SimWorld world, long seed, Path disk, Tally tally, Consumer<Throwable> wrongAnswers) {
     this.world = world;
-    cluster = new SimCluster(world, disk, tally, null, Math.abs(seed) >= SHORTEST_TERM_FROM);
+    if (Math.abs(seed) >= FRONTED_FROM) {
+      FrontedLoad fronted = new FrontedLoad(world, tally, wrongAnswers);
+      cluster = SimCluster.fronting(fronted.database, world, disk, tally);
+      fronted.start(cluster);
+    } else {
+      cluster = new SimCluster(world, disk, tally, null, Math.abs(seed) >= SHORTEST_TERM_FROM);
+    }
     recorder = new Recorder(cluster.observer.clock(), 1);
     workload =
         new Workload(

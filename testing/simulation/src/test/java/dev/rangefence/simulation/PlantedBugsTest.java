@@ -277,7 +277,7 @@ class PlantedBugsTest {
         new Mutant("cache.keys.Claims$Claim", "changesTheSameAs", Mutant::returnTrue));
   }
 
-  private static void returnDone(CodeBuilder code) {
+  static void returnDone(CodeBuilder code) {
     ClassDesc future = CompletableFuture.class.describeConstable().orElseThrow();
     code.aconst_null()
         .invokestatic(future, "completedFuture", MethodTypeDesc.of(future, CD_Object))

@@ -1,0 +1,77 @@
+package dev.rangefence.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.mutation.Mutant;
+import java.lang.classfile.CodeBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The usual faults, on a cluster that fronts a table. Then the same with one rule taken out. */
+@Execution(ExecutionMode.CONCURRENT)
+class FrontedTablesTest {
+  private static final long FROM = Simulation.FRONTED_FROM;
+  private static final int SEEDS = Integer.getInteger("fronted.seeds", 12);
+
+  @BeforeAll
+  static void quiet() {
+    Simulate.silenceLogs();
+  }
+
+  @Test
+  void everySeedKeepsThePromise() {
+    List<Simulation.Result> all = new ArrayList<>(Simulate.run(FROM, SEEDS));
+    all.addAll(Simulate.run(-FROM - SEEDS, SEEDS));
+    assertThat(all)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed " + result.seed()).isNull());
+    Tally total = new Tally();
+    all.forEach(result -> total.addAll(result.tally()));
+    assertThat(
+            List.of(
+                "fronted keys from leased copies",
+                "fronted keys read together",
+                "generations closed"))
+        .allSatisfy(what -> assertThat(total.of(what)).as(what).isGreaterThan(SEEDS));
+  }
+
+  @Test
+  void aFillIsKeptDuringAnIntent() {
+    assertCaught("cache.keys.FrontedKeys$Flight", "wasProbedFree", Mutant::returnTrue);
+  }
+
+  @Test
+  void aDropSparesAFill() {
+    assertCaught("cache.keys.FrontedKeys", "voidFill", CodeBuilder::return_);
+  }
+
+  @Test
+  void aDropRecallsNothing() {
+    assertCaught("cache.keys.FrontedKeys", "recall", PlantedBugsTest::returnDone);
+  }
+
+  @Test
+  void anEntryOutlivesItsGeneration() {
+    assertCaught("cache.keys.Fronting", "label", code -> code.lload(0).lreturn());
+  }
+
+  @Test
+  void aReadLeaseOutlivesItsGeneration() {
+    assertCaught("cache.front.GenerationLease", "recallAll", CodeBuilder::return_);
+  }
+
+  private static void assertCaught(String type, String method, Consumer<CodeBuilder> body) {
+    Mutant mutant = new Mutant(type, method, body);
+    assertThat(
+            LongStream.range(FROM, FROM + 100)
+                .mapToObj(seed -> mutant.failureOf(Simulation.class, seed))
+                .anyMatch(failure -> failure != null && failure.contains("ONE_INSTANT: fronted")))
+        .as("some seed gives a wrong answer")
+        .isTrue();
+  }
+}
