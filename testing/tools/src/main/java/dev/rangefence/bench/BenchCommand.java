@@ -51,7 +51,8 @@ import picocli.CommandLine.Spec;
       MergeCommand.class,
       StorageBenchCommand.class,
       LinkedCommand.class,
-      GroupsCommand.class
+      GroupsCommand.class,
+      FrontBenchCommand.class
     })
 public final class BenchCommand implements Callable<Integer> {
   private static final int RUNS_WITH_PEERS = 3;

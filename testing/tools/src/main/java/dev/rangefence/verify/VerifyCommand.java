@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
     name = "verify",
     description =
         "Runs a fault scenario under load on a cluster of its own, and checks the promises.",
-    subcommands = {RecordCommand.class, CheckCommand.class})
+    subcommands = {RecordCommand.class, CheckCommand.class, VerifyFrontCommand.class})
 public final class VerifyCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private Output output;

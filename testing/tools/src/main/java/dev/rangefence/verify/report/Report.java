@@ -71,7 +71,8 @@ public record Report(
     return text + "%s %s. Timeline: %s".formatted(scenario, ok() ? "passed" : "FAILED", timeline());
   }
 
-  private static void append(StringBuilder text, String label, Finding finding) {
+  /** Adds the lines of one finding. */
+  public static void append(StringBuilder text, String label, Finding finding) {
     text.append(finding.ok() ? "ok      " : "FAILED  ");
     text.append(label + finding.claim() + " (" + finding.evidence() + ")\n");
     finding.examples().forEach(example -> text.append(example.indent(10)));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.JavaCommand;
+import dev.rangefence.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -19,19 +20,24 @@ import java.util.concurrent.TimeUnit;
  * A process that plays a part which has to be paused for real. Its first argument is the cluster's
  * folder. It talks in lines over its standard input and output, and ends with this process.
  */
-final class ChildProcess implements AutoCloseable {
+public final class ChildProcess implements AutoCloseable {
   private static final int PATIENCE_SECONDS = 90;
 
   private final Class<?> main;
   private final Process process;
 
   ChildProcess(Run run, Class<?> main, String... arguments) {
+    this(run.cluster(), run.settings().folder(), main, arguments);
+  }
+
+  /** Its log goes under {@code out}. */
+  public ChildProcess(LocalCluster cluster, Path out, Class<?> main, String... arguments) {
     this.main = main;
     List<String> words =
-        new ArrayList<>(List.of("-Xmx1g", main.getName(), run.cluster().folder().toString()));
+        new ArrayList<>(List.of("-Xmx1g", main.getName(), cluster.folder().toString()));
     words.addAll(List.of(arguments));
     try {
-      Path logs = Files.createDirectories(run.settings().folder().resolve("logs"));
+      Path logs = Files.createDirectories(out.resolve("logs"));
       Redirect log = Redirect.appendTo(logs.resolve(main.getSimpleName() + ".log").toFile());
       process = JavaCommand.of("tool", words).redirectError(log).start();
     } catch (IOException e) {
@@ -39,7 +45,7 @@ final class ChildProcess implements AutoCloseable {
     }
   }
 
-  void say(String line) {
+  public void say(String line) {
     try {
       process.outputWriter(UTF_8).append(line).append('\n').flush();
     } catch (IOException e) {
@@ -48,7 +54,7 @@ final class ChildProcess implements AutoCloseable {
   }
 
   /** Waits for its next line. */
-  String hear() {
+  public String hear() {
     return CompletableFuture.supplyAsync(
             () -> process.inputReader(UTF_8).lines().findFirst(), Thread::startVirtualThread)
         .completeOnTimeout(Optional.empty(), PATIENCE_SECONDS, TimeUnit.SECONDS)
@@ -57,11 +63,11 @@ final class ChildProcess implements AutoCloseable {
             () -> new ClusterException(main.getSimpleName() + " fell silent; see its log"));
   }
 
-  void pause() {
+  public void pause() {
     signal("-STOP");
   }
 
-  void resume() {
+  public void resume() {
     signal("-CONT");
   }
 
