@@ -21,9 +21,15 @@ SECONDS = {name: float(time) for name, time in map(str.split, TIMES)}
 # The tests that race real timeouts, and how many cores each owns. The first match counts.
 REAL_TIME = {
     r"\.(Alerts|Bench|Crash|Maintenance)IT$": 8,  # A cluster under load, as in a scenario.
+    r"\.FrontControlsIT$": 2,
     r"IT$": 4,
-    r"^raft/|^postgres/": 2,  # They mostly wait.
+    r"^raft/|^postgres/|^front/": 2,  # They mostly wait.
 }
+
+# These run a second time, with the programs in this folder first on the PATH.
+ON_NEWEST_POSTGRES = r"^front/|\.VerifyFrontIT$"
+NEWEST_POSTGRES = os.environ.get("NEWEST_POSTGRES")
+
 SCENARIOS = "dev.rangefence.acceptance.ScenariosIT"
 
 # The job "models" does its work, and need not wait for the build.
@@ -115,6 +121,10 @@ def find_tests() -> Tests:
                 tests.real_time += charts(shlex.join([*java, SCENARIOS, "build"]))
             elif cores:
                 tests.real_time.append(junit(name, module, java, test_class, cores))
+                if NEWEST_POSTGRES and re.search(ON_NEWEST_POSTGRES, name):
+                    path = f"PATH={NEWEST_POSTGRES}:{os.environ['PATH']}"
+                    java = ["env", path, "ON_NEWEST_POSTGRES=true", *java]
+                    tests.real_time.append(junit(f"{name}-newest", module, java, test_class, cores))
             elif name.startswith("simulation/"):
                 tests.simulations.append(junit(name, module, for_seeds(name, java), test_class))
             elif test_class != MODEL_TEST:

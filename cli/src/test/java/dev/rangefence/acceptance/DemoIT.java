@@ -3,6 +3,8 @@ package dev.rangefence.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.testkit.Installed;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -26,6 +28,14 @@ class DemoIT {
             "Hits", "A move", "revocation", "next read: deny", "is refused", "next read: deny");
     assertThat(scratch).isEmptyDirectory();
     assertThat(processes()).isEmpty();
+  }
+
+  @Test
+  void theDemoOfAFrontedTableDoesToo() {
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    assertThat(Cli.rangefence().ok("demo", "--front").out())
+        .containsSubsequence(
+            "front add", "needed no message", "update grants", "next read", "none");
   }
 
   @Test

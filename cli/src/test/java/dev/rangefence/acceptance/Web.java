@@ -27,6 +27,15 @@ final class Web {
   /** Fetches {@code page} over HTTPS, with the login of {@code user}. */
   static HttpResponse<String> getAs(TlsFolder user, URI page)
       throws GeneralSecurityException, IOException {
+    Login login = user.login();
+    byte[] basic = (login.user() + ":" + login.secret()).getBytes(UTF_8);
+    return send(
+        HttpClient.newBuilder().sslContext(trusting(user)),
+        HttpRequest.newBuilder(URI.create(page.toString().replace("http:", "https:")))
+            .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(basic)));
+  }
+
+  static SSLContext trusting(TlsFolder user) throws GeneralSecurityException, IOException {
     KeyStore trusted = KeyStore.getInstance("PKCS12");
     trusted.load(null, null);
     trusted.setCertificateEntry("authority", Pem.certificate(user.authority()));
@@ -34,12 +43,7 @@ final class Web {
     trust.init(trusted);
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(null, trust.getTrustManagers(), null);
-    Login login = user.login();
-    byte[] basic = (login.user() + ":" + login.secret()).getBytes(UTF_8);
-    return send(
-        HttpClient.newBuilder().sslContext(tls),
-        HttpRequest.newBuilder(URI.create(page.toString().replace("http:", "https:")))
-            .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(basic)));
+    return tls;
   }
 
   private static HttpResponse<String> send(HttpClient.Builder client, HttpRequest.Builder request) {

@@ -203,19 +203,19 @@ final class Tour {
     say("The application's next read: %s.", read.toUtf8());
   }
 
-  private static void check(boolean holds, String otherwise) {
+  static void check(boolean holds, String otherwise) {
     if (!holds) {
       throw new CommandFailure(Exit.NO, "the demo failed: " + otherwise);
     }
   }
 
   @FormatMethod
-  private static void scene(String format, Object... values) {
+  static void scene(String format, Object... values) {
     System.out.println("\n" + String.format(Locale.ROOT, format, values));
   }
 
   @FormatMethod
-  private static void say(String format, @Nullable Object... values) {
+  static void say(String format, @Nullable Object... values) {
     System.out.println("   " + String.format(Locale.ROOT, format, values));
   }
 }

@@ -1,0 +1,142 @@
+package dev.rangefence.cli.admin;
+
+import dev.rangefence.cli.common.Target;
+import dev.rangefence.core.internal.Fronted;
+import dev.rangefence.front.FrontAdmin;
+import dev.rangefence.front.Schemas;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.launcher.Output;
+import dev.rangefence.launcher.StoreAddress;
+import dev.rangefence.postgres.UnfitDatabaseException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Manages the fronted tables of a database. */
+@Command(name = "front", description = "Serve your own PostgreSQL tables from memory, never stale.")
+public final class FrontCommand {
+  /** A comma that is not between double quotes. */
+  private static final String COMMA = ",(?=(?:[^\"]*\"[^\"]*\")*[^\"]*\\z)";
+
+  /** The database that a subcommand is about. */
+  static final class Database {
+    @Option(
+        names = "--front",
+        paramLabel = "JDBC_URL",
+        description = "The database, as the cache servers have it (default: RANGEFENCE_FRONT).")
+    private @Nullable String url;
+
+    <T> T ask(Function<FrontAdmin, T> question) {
+      String address = url == null ? System.getenv().getOrDefault("RANGEFENCE_FRONT", "") : url;
+      StoreAddress.check("front", address);
+      try (FrontAdmin admin = new FrontAdmin(address)) {
+        return question.apply(admin);
+      } catch (FrontAdmin.Refused | UnfitDatabaseException e) {
+        throw new CommandFailure(Exit.REFUSED, String.valueOf(e.getMessage()), e);
+      }
+    }
+
+    void change(Consumer<FrontAdmin> change) {
+      ask(admin -> {
+        change.accept(admin);
+        return admin;
+      });
+    }
+  }
+
+  @Command(description = "Print the SQL that a superuser runs once, before the first 'add'.")
+  void setup(
+      @Option(
+              names = "--role",
+              required = true,
+              paramLabel = "ROLE",
+              description = "The role that owns the tables, with no SQL quotes.")
+          String role) {
+    System.out.print(Schemas.guardFor(role));
+  }
+
+  @Command(description = "Front a table. The key sql/NAME/42 then holds the rows with that key.")
+  void add(
+      @Mixin(name = Target.MIXIN) Target target,
+      @Mixin Database database,
+      @Parameters(paramLabel = "NAME", description = "The name in its keys.") String name,
+      @Option(
+              names = "--table",
+              required = true,
+              paramLabel = "TABLE",
+              description = "The table, spelled as in SQL.")
+          String table,
+      @Option(
+              names = "--by",
+              required = true,
+              split = COMMA,
+              splitSynopsisLabel = ",",
+              paramLabel = "COLUMN",
+              description = "The columns of the key: integers, uuids or text.")
+          List<String> by,
+      @Option(
+              names = "--columns",
+              split = COMMA,
+              splitSynopsisLabel = ",",
+              paramLabel = "COLUMN",
+              description = "The columns of the value (default: all that the table has now).")
+          @Nullable List<String> columns) {
+    List<String> shown = Objects.requireNonNullElse(columns, List.of());
+    Reservation.around(target, () -> database.change(admin -> admin.add(name, table, by, shown)));
+    System.out.println("fronted as " + Fronted.PREFIX + name + "/" + String.join("/", by));
+  }
+
+  @Command(description = "Show which tables are served from memory, and why the others are not.")
+  void status(
+      @Mixin Database database,
+      @Option(names = "--json", description = "Print it as JSON.") boolean json)
+      throws IOException {
+    FrontAdmin.Status status = database.ask(FrontAdmin::status);
+    if (json) {
+      Output.json(status);
+    } else if (status.tables().isEmpty()) {
+      System.out.println("no table is fronted");
+    } else {
+      Output.Table rows = new Output.Table("KEY", "TABLE", "COLUMNS", "SERVED FROM");
+      for (FrontAdmin.Table table : status.tables()) {
+        String source = table.problem() == null ? "memory" : "the database: " + table.problem();
+        rows.row(table.key(), table.table(), String.join(",", table.columns()), source);
+      }
+      rows.print();
+      System.out.println("relay: " + Objects.requireNonNullElse(status.relay(), "none"));
+    }
+  }
+
+  @Command(description = "Read a table from the database, so that its writers do not wait.")
+  void pause(
+      @Mixin Database database,
+      @Parameters(paramLabel = "NAME", description = "The name in its keys.") String name) {
+    database.change(admin -> admin.pause(name));
+    System.out.println("paused");
+  }
+
+  @Command(description = "Serve a table from memory again, and mend its triggers.")
+  void resume(
+      @Mixin(name = Target.MIXIN) Target target,
+      @Mixin Database database,
+      @Parameters(paramLabel = "NAME", description = "The name in its keys.") String name) {
+    Reservation.around(target, () -> database.change(admin -> admin.resume(name)));
+    System.out.println("resumed");
+  }
+
+  @Command(description = "Stop fronting a table. After the last, the database is as it was.")
+  void remove(
+      @Mixin Database database,
+      @Parameters(paramLabel = "NAME", description = "The name in its keys.") String name) {
+    database.change(admin -> admin.remove(name));
+    System.out.println("removed");
+  }
+}

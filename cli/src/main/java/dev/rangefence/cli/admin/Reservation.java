@@ -1,0 +1,64 @@
+package dev.rangefence.cli.admin;
+
+import dev.rangefence.cli.common.ClosedCluster;
+import dev.rangefence.cli.common.Target;
+import dev.rangefence.cli.data.Scan;
+import dev.rangefence.client.Page;
+import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Fronted;
+import dev.rangefence.core.link.ClusterVersion;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a cluster's keys under {@code sql/} to fronted tables, unless it stores one (F10). */
+final class Reservation {
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
+
+  private Reservation() {}
+
+  /** A reservation is for good, so it is made only once the database has taken {@code change}. */
+  static void around(Target target, Runnable change) {
+    AdminClient admin = target.admin();
+    boolean first = !admin.fronts().join();
+    if (first) {
+      check(target);
+    }
+    change.run();
+    admin.reserveFronted().join();
+    Key late = first ? storedKey(target) : null;
+    if (late != null) {
+      throw new CommandFailure(
+          Exit.NO,
+          "the table is fronted, but '%s' was stored meanwhile, and only 'export' shows it now"
+              .formatted(late));
+    }
+  }
+
+  private static void check(Target target) {
+    ClosedCluster.refuse(target.admin());
+    if (!target.admin().clusterVersion().join().isAtLeast(ClusterVersion.V0_4)) {
+      throw new CommandFailure(Exit.REFUSED, "run 'rangefence finish-upgrade' first");
+    }
+    Key stored = storedKey(target);
+    if (stored != null) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "fronting would hide the keys stored under sql/, such as '%s': rename or delete them first"
+              .formatted(stored));
+    }
+  }
+
+  /** Keys are stored by their hashes, so this reads them all. */
+  private static @Nullable Key storedKey(Target target) {
+    Scan scan = new Scan(target.client(PAGE_TIMEOUT));
+    for (Page.Item item = scan.next(); item != null; item = scan.next()) {
+      if (Fronted.hasPrefix(item.key())) {
+        return item.key();
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.rangefence.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.cluster.ApplicationDatabase;
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.linked.LinkedCache;
+import dev.rangefence.node.PortClaim;
+import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.testkit.Installed;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What an operator sees of a fronted table. */
+class FrontIT {
+  @Test
+  void statusHealthAndMetricsSayWhereATableIsServedFrom() throws Exception {
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    ClusterSpec spec = ClusterSpec.defaults().withCount(Role.GATEWAY, 0).withCount(Role.CACHE, 2);
+    try (ApplicationDatabase database = new ApplicationDatabase();
+        LocalCluster cluster = LocalCluster.temporary(spec)) {
+      Cli cli = Cli.on(cluster).with("RANGEFENCE_FRONT", database.url());
+      LocalNode server = cluster.node("cache-1");
+      database.psql("create table t as select 7 id, 'x' \"a,b\"");
+      addBeforeAnyServerHasTheDatabase(cli, cluster);
+
+      restartInFrontOf(database, server);
+      Eventually.passes(() ->
+          assertThat(cli.ok("front", "status", "--json").json().at("/tables/0/problem").asText())
+              .contains("cache-2", "lacks --front"));
+      assertThat(metrics(cluster.node("cache-2"))).containsPattern("front_trouble\\{.*} 1");
+
+      restartInFrontOf(database, cluster.node("cache-2"));
+      Eventually.passes(() ->
+          assertThat(metrics(server)).containsPattern("front_in_memory\\{.*table=\"t\".*} 1"));
+      assertThat(cli.ok("front", "status").out())
+          .containsPattern("sql/t/id +public.t +id,a,b +memory\nrelay: cache-");
+      assertThat(cli.ok("get", "sql/t/7").out()).contains("[{\"id\":7,\"a,b\":\"x\"}]");
+      cli.run("get", "sql/t/07").fails(Exit.REFUSED, "no leading zeros");
+      cli.run("put", "sql/t/7", "v").fails(Exit.REFUSED, "only SQL can write");
+      cli.run("list", "sql/t/{7}").fails(Exit.REFUSED, "only SQL can write, check or list");
+      cli.run("front", "status", "--front", database.url() + "&password=x")
+          .fails(Exit.USAGE, "PGPASSWORD");
+
+      cli.ok("front", "pause", "t");
+      Eventually.passes(() ->
+          assertThat(server.problems())
+              .contains("front: t is not served from memory: it is paused"));
+      Eventually.passes(() ->
+          assertThat(metrics(server)).containsPattern("front_in_memory\\{.*table=\"t\".*} 0"));
+
+      cli.ok("front", "remove", "t");
+      assertThat(cli.ok("front", "status").out()).contains("no table is fronted");
+      cli.run("get", "sql/t/7").fails(Exit.REFUSED, "no table is fronted");
+    }
+  }
+
+  /** Stored keys work until then, and no server says "not found" afterwards (F10). */
+  private static void addBeforeAnyServerHasTheDatabase(Cli cli, LocalCluster cluster) {
+    Object[] add = {"front", "add", "t", "--table", "t", "--by", "id", "--columns", "id,\"a,b\""};
+    Key key = Key.of("sql/t/7");
+    try (RangefenceClient client = cluster.newClient();
+        PortClaim ports = PortClaim.any(1)) {
+      cli.ok("put", key, "stored");
+      cli.run(add).fails(Exit.REFUSED, "would hide the keys stored under sql/, such as 'sql/t/7'");
+      assertThat(client.get(key).value().toUtf8()).isEqualTo("stored");
+      cli.ok("delete", key);
+      Eventually.passes(() -> {
+        for (int i = 0; i < 1000; i++) {
+          assertThat(client.get(key).found()).isFalse();
+        }
+        assertThat(client.stats().local()).as("reads of a leased absence").isPositive();
+      });
+
+      cli.ok(add);
+
+      assertThatThrownBy(() -> client.get(key)).hasMessageContaining("lacks --front");
+      try (LinkedCache linked =
+          LinkedCache.builder("linked", "127.0.0.1:" + ports.port(0))
+              .join(cluster.node("controller-1").address().toString())) {
+        Eventually.passes(() ->
+            assertThat(cluster.admin().move(key.position(), "linked"))
+                .succeedsWithin(Duration.ofMinutes(1)));
+        assertThatThrownBy(() -> linked.get(key)).hasMessageContaining("a linked one");
+      }
+    }
+  }
+
+  private static void restartInFrontOf(ApplicationDatabase database, LocalNode server) {
+    server.stop();
+    server.startWith(Map.of("front", database.url()));
+    server.awaitReady();
+  }
+
+  private static String metrics(LocalNode node) {
+    return Web.get(node.http("/metrics")).body();
+  }
+}
