@@ -74,6 +74,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Over 1% of the reads of {{ $labels.cluster }} miss, so the p99 is storage's"}
 
+      - alert: FrontedTableUncached
+        expr: rangefence_cache_front_trouble > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} does not serve every fronted table from memory"}
+
       - alert: WritesFenced
         expr: sum by (cluster) (rate(rangefence_cache_fenced_writes_total[5m])) > 1
         for: 10m

@@ -217,7 +217,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A database that others set up, pool and maintain](a-database-shared-with-others.md) | Partly shipped |
 | [Maintenance of PostgreSQL is no damage](maintenance-is-no-damage.md) | Shipped |
 | [A hot key during a dump, and what one database carries](a-hot-key-during-a-dump.md) | Not shipped |
-| [Fronting existing PostgreSQL tables](fronting-tables.md) | Not shipped |
+| [Fronting existing PostgreSQL tables](fronting-tables.md) | Shipped |
+| [Rounds for fronted commits](rounds-for-fronted-commits.md) | Shipped |
 
 ## The gateway and other languages
 

@@ -11,6 +11,11 @@ create: false
 postgres:
   url: ""
 
+# Has the cache servers front your own tables (docs/front.md). The Secret RELEASE-front has `url`,
+# the database's whole address with its password, and other files, which appear in /etc/front.
+front:
+  enabled: false
+
 # Needs the Prometheus Operator, and the Secret RELEASE-monitor with `user`, `secret` and `ca.pem`.
 monitoring:
   enabled: false

@@ -119,6 +119,14 @@ class TestRendering:
             "--sharder=false",
         ]
 
+    def test_only_cache_servers_get_the_fronted_database(self) -> None:
+        sets = of_kind("StatefulSet", render(front={"enabled": True}))
+        assert [name for name, spec in sets.items() if "shop-front" in str(spec)] == ["shop-cache"]
+        assert {
+            "name": "RANGEFENCE_FRONT",
+            "valueFrom": {"secretKeyRef": {"name": "shop-front", "key": "url"}},
+        } in sets["shop-cache"]["template"]["spec"]["containers"][0]["env"]
+
     def test_mistakes_are_refused(self) -> None:
         with pytest.raises(ValueError, match="replica"):
             render(cache={"replica": 5})

@@ -9,6 +9,7 @@
 {{- $port := get (dict "controller" 7000 "storage" 7100 "cache" 7200 "gateway" 6379) $role }}
 {{- $hasDisk := has $role (list "controller" "storage") }}
 {{- $hasDatabase := and $database (ne $role "gateway") }}
+{{- $fronts := and $.Values.front.enabled (eq $role "cache") }}
 {{- $labels := set (include "rangefence.labels" $ | fromYaml) "app.kubernetes.io/component" $role | toJson }}
 ---
 apiVersion: apps/v1
@@ -75,6 +76,9 @@ spec:
             - {name: RANGEFENCE_STORE, value: {{ include "rangefence.literal" $database | quote }}}
             - {name: PGPASSWORD, valueFrom: {secretKeyRef: {name: {{ $.Release.Name }}-postgres, key: password}}}
             {{- end }}
+            {{- if $fronts }}
+            - {name: RANGEFENCE_FRONT, valueFrom: {secretKeyRef: {name: {{ $.Release.Name }}-front, key: url}}}
+            {{- end }}
           ports:
             - {name: main, containerPort: {{ $port }}}
             - {name: https, containerPort: {{ add $port 1000 }}}
@@ -105,11 +109,17 @@ spec:
             {{- if $hasDatabase }}
             - {name: postgres, mountPath: /etc/postgres, readOnly: true}
             {{- end }}
+            {{- if $fronts }}
+            - {name: front, mountPath: /etc/front, readOnly: true}
+            {{- end }}
       volumes:
         - {name: tmp, emptyDir: {}}
         - {name: tls, secret: {secretName: {{ $name }}, defaultMode: 0440}}
         {{- if $hasDatabase }}
         - {name: postgres, secret: {secretName: {{ $.Release.Name }}-postgres, defaultMode: 0440}}
+        {{- end }}
+        {{- if $fronts }}
+        - {name: front, secret: {secretName: {{ $.Release.Name }}-front, defaultMode: 0440}}
         {{- end }}
   {{- if $hasDisk }}
   volumeClaimTemplates:

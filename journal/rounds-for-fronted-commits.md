@@ -1,0 +1,47 @@
+# Rounds for fronted commits
+
+## The problem
+
+A commit to a fronted table waits for its drops. In the prototype, peak commits fell sevenfold.
+It had one gate for all writers. Each opening woke every waiter, acknowledged or not, and the relay had to wait for all of them to run before it could close the gate again. It read `pg_locks` up to three times in a turn.
+
+The targets, on four cores: at most 1.5 ms added to a commit, 3,500 commits a second, 100,000 rows in 5 s, and a hit as quick as any other.
+
+## Rounds
+
+Each round has a gate of its own. A writer posts its keys, reads the number of the next round, and waits at that gate. The relay closes the following gate, reads `pg_locks` once, has the keys dropped, and acknowledges and opens in one call.
+So it never waits for a writer, and a writer wakes once. With 16 writers, 7.3 to 7.7 commits share a round.
+
+A round's end could have been the proof, with no tickets. But one paused client would then hold up every commit for 500 ms. So the gate opens after 5 ms at most, and a writer whose twin is not locked waits for a later round.
+
+`docs/front.md` has the figures. All targets were met, but for one run of three with 3,403 commits a second. We did not time the prototype's gate beside this one, so the rounds' own gain is not measured.
+
+On the catalog's schema (50,000 tables, 141,000 grants), with its two tables fronted under four names, the hot check took a median of 12, 19 and 8 µs, against 163, 175 and 159 µs for the recursive query. They agreed in 200 of 200 cases.
+Its p99 was 28, 781 and 27 µs, against 374, 485 and 576.
+
+## A bound for bulk jobs
+
+The prototype's patience was for each round, and 10,000 keys take over 300 rounds. In `verify front`, on saturated cores, such a job held its rows for 11 s, and on a starved machine for 36 s, which failed the run.
+We first blamed the test's own statement, but that takes 20 ms. The patience is now for the whole transaction, and after 5 s of rounds it closes the generation. Its intent on all keys keeps the next one empty, so it need not tell the rest.
+
+## What is left
+
+The machine was busy throughout, and the same build gave from 2,000 to 4,000 commits a second. CPU time for each commit, with 16 writers:
+
+| | µs |
+|---|---|
+| The writer's backend | 400 to 670. A whole commit without triggers costs under 100 |
+| The relay's backend | 60 to 110 |
+| Three cache servers | 150 to 490 |
+
+So sharing more cannot gain much: the cost is the writer's own PL/pgSQL. With no waiting and one client, the same four functions take 92 µs. The profile is flat, and we suppose that each backend finds the processor's caches cold after it has slept.
+Only a trigger in C would change that, and an extension rules out managed databases.
+
+## Two changes, timed alternately
+
+| Three runs each | Before | After |
+|---|---|---|
+| Mask a message with one SHA-512 for ten locks, and take its bits from a `varbit`. Before, `substr` and `length` walked UTF-8 text for each lock. The writer's CPU for 100,000 rows | 2.9, 2.6, 2.6 s | 1.9, 1.8, 1.8 s |
+| One message for each owner and round, not for each writer. Commits a second | 2,180, 3,109, 1,981 | 2,446, 2,194, 2,820 |
+
+Both were in one build, and each bears on its own figure. The first stays. The second did not beat the noise, and would let a paused client hold up writers of other keys. **Not shipped.**
