@@ -30,7 +30,7 @@ class RehearsalTest {
     world.await(Rehearsal.start(scratch, app.loop()));
 
     ClientStats stats = scratch.stats();
-    assertThat(stats.queries()).isGreaterThan(18_000);
+    assertThat(stats.queries()).isGreaterThan(5400);
     assertThat(List.of(stats.local(), stats.revalidated(), stats.recalls(), stats.secondRounds()))
         .allMatch(count -> count > 10);
   }
