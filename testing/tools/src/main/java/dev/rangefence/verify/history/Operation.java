@@ -148,6 +148,11 @@ public record Operation(
         client, key, kind, condition, value, outcome, version, startNanos, endNanos, transaction);
   }
 
+  Operation sawAbsence(long endNanos) {
+    return new Operation(
+        client, key, Kind.CHECK, ALWAYS, Values.NONE, Outcome.OK, 0, startNanos, endNanos, ALONE);
+  }
+
   /** A client that is closed leaves its writes {@linkplain #isOpen open}. */
   Operation unknown(Reason why, long endNanos) {
     return ended(Outcome.UNKNOWN, 0, why == Reason.CLOSED ? startNanos : endNanos);

@@ -156,6 +156,7 @@ public final class Recorder {
     Bytes value = Values.make(key, id, bytes);
     return write(
         open(client, key, Kind.PUT, condition, id, nanos(), Operation.ALONE),
+        condition,
         () -> send.apply(value));
   }
 
@@ -163,7 +164,9 @@ public final class Recorder {
   public CompletableFuture<WriteOutcome> delete(
       String client, Key key, Condition condition, Supplier<CompletableFuture<WriteOutcome>> send) {
     return write(
-        open(client, key, Kind.DELETE, condition, Values.NONE, nanos(), Operation.ALONE), send);
+        open(client, key, Kind.DELETE, condition, Values.NONE, nanos(), Operation.ALONE),
+        condition,
+        send);
   }
 
   /** Notes something that is about to be done to the cluster. */
@@ -231,7 +234,7 @@ public final class Recorder {
   }
 
   private CompletableFuture<WriteOutcome> write(
-      Operation open, Supplier<CompletableFuture<WriteOutcome>> send) {
+      Operation open, Condition condition, Supplier<CompletableFuture<WriteOutcome>> send) {
     int place = add(List.of(open));
     return send.get()
         .whenComplete((outcome, _) -> {
@@ -239,6 +242,9 @@ public final class Recorder {
           Operation done =
               switch (outcome) {
                 case WriteOutcome.Committed(Version made) -> open.committed(made.value(), endNanos);
+                case WriteOutcome.Conflict(Version current)
+                    when current.isAbsent() && namesAnAbsence(condition) ->
+                    open.sawAbsence(endNanos);
                 case WriteOutcome.Conflict(Version current) ->
                     open.ended(Outcome.CONFLICT, current.value(), endNanos);
                 case WriteOutcome.Refused _ -> open.ended(Outcome.REFUSED, 0, endNanos);
@@ -247,6 +253,14 @@ public final class Recorder {
               };
           replace(place, List.of(done));
         });
+  }
+
+  /**
+   * Such a condition may fail though the key still has no value (C12). All that the conflict then
+   * claims is that the key has none.
+   */
+  private static boolean namesAnAbsence(Condition condition) {
+    return condition instanceof Condition.IfVersion(Version version) && version.isAbsent();
   }
 
   /** A number for a value or a transaction, which no other has. */

@@ -55,6 +55,18 @@ class RecorderTest {
   }
 
   @Test
+  void onlyAWriteThatNamesAnAbsenceMayConflictWithAnother() {
+    WriteOutcome conflict = new WriteOutcome.Conflict(Version.decode(-9));
+    for (Condition asked : List.of(Condition.ifVersion(Version.decode(-5)), Condition.ifAbsent())) {
+      recorder.put("c", KEY, 100, asked, _ -> completedFuture(conflict));
+    }
+
+    assertThat(recorder.history().operations())
+        .extracting(Operation::kind, Operation::outcome, Operation::version)
+        .containsExactly(tuple(Kind.CHECK, Outcome.OK, 0L), tuple(Kind.PUT, Outcome.CONFLICT, 0L));
+  }
+
+  @Test
   void damagedBytesAndAnotherKeysAreNotTakenForAValue() {
     byte[] flipped = Values.make(KEY, 3, 100).toByteArray();
     flipped[50] ^= 1;
