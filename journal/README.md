@@ -42,6 +42,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [What an idle cluster burns](an-idle-cluster.md) | Not shipped |
 | [Answering "not found" without having seen the key](keys-that-do-not-exist.md) | Shipped |
 | [A miss needs no quorum](a-miss-without-a-quorum.md) | Shipped |
+| [A caller that finds the client idle sends its own request](callers-that-send.md) | Shipped |
 
 ## Copies and read leases
 
@@ -98,8 +99,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | Entry | Status |
 |---|---|
 | [Misses that collapsed storage](misses-that-collapsed-storage.md) | Shipped |
-| [Admitting whole reads](admitting-whole-reads.md) | Shipped |
-| [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
+| [Admitting whole reads](admitting-whole-reads.md) | Partly outdated |
 | [Turns for writers](turns-for-writers.md) | Shipped |
 | [Where a backlog of reads should stand](a-window-for-reads.md) | Shipped |
 | [A starved machine should cost time, not reads](a-starved-machine.md) | Partly outdated |
@@ -112,6 +112,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Light links first, and a crowd that is slowed without being shed](light-links-first.md) | Not shipped |
 | [One queue for each storage group](one-queue-for-each-storage-group.md) | Not shipped |
 | [Retries on a beat](retries-on-a-beat.md) | Not shipped |
+| [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
 
 ## Ownership and moves
 
@@ -185,7 +186,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Recognising a disk that has forgotten](recognising-old-disks.md) | Shipped |
 | [A voter is one start of one node](a-voter-is-one-start.md) | Shipped |
 | [Who remembers how far a storage group had come](witnesses-for-storage.md) | Shipped |
-| [A log knows its ancestry](a-log-knows-its-ancestry.md) | Shipped |
+| [A log knows its ancestry](a-log-knows-its-ancestry.md) | Partly outdated |
 | [Putting admission where a search can reach it](testing-admission.md) | Shipped |
 | [When the controllers go back in time and storage does not](storage-has-the-last-word.md) | Shipped |
 | [Storage vouches for the controllers](storage-vouches-for-controllers.md) | Shipped |
@@ -195,6 +196,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A cluster that gives up writes takes a new id](a-new-id-for-a-new-history.md) | Partly outdated |
 | [A forgotten move needs a recovery](a-forgotten-move-needs-a-recovery.md) | Shipped |
 | [Writing off a storage group](writing-off-a-group.md) | Not shipped |
+| [A replica as its group's witness](a-replica-as-its-groups-witness.md) | Shipped |
 
 ## Backups and loading
 
@@ -217,7 +219,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A database that others set up, pool and maintain](a-database-shared-with-others.md) | Partly shipped |
 | [Maintenance of PostgreSQL is no damage](maintenance-is-no-damage.md) | Shipped |
 | [A hot key during a dump, and what one database carries](a-hot-key-during-a-dump.md) | Not shipped |
-| [Fronting existing PostgreSQL tables](fronting-tables.md) | Shipped |
+| [Fronting a team's existing tables](fronting-tables.md) | Shipped |
 | [Rounds for fronted commits](rounds-for-fronted-commits.md) | Shipped |
 
 ## The gateway and other languages
@@ -306,10 +308,10 @@ For the product as it is today, read [the manual](../README.md#documentation).
 |---|---|
 | [What broke between 12 and 129 machines](scaling-out.md) | Record |
 | [Six hundred clients and a hundred servers](six-hundred-clients.md) | Partly shipped |
-| [Three questions for many machines](three-questions-for-many-machines.md) | Shipped |
 | [A thousand servers](a-thousand-servers.md) | Record |
 | [Ten times the data, and what levels off](ten-times-the-data.md) | Record |
 | [Power loss, partitions and replacements on separate machines](faults-on-separate-machines.md) | Partly shipped |
+| [Three questions for many machines](three-questions-for-many-machines.md) | Record |
 
 ## Only in the history
 
