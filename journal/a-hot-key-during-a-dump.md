@@ -34,7 +34,7 @@ PostgreSQL 15 and the load shared one machine of 8 cores, with 4 GB of shared bu
 The price is a loop in place of one `insert ... on conflict`. With 8 stores and values of 200 bytes, new keys went from 27,900 to 22,100 a second, and overwrites from 32,900 to 29,900. Reads stayed at about 92,000.
 Building the index refuses writes meanwhile, unless the operator has built it beforehand.
 
-[sizing.md](../docs/sizing.md#on-postgresql) has the figures for 20 KB. We expected 600 servers to be limited by connections. They were limited by the cost of a call: a server that has few requests sends each alone,
+sizing.md has the figures for 20 KB. We expected 600 servers to be limited by connections. They were limited by the cost of a call: a server that has few requests sends each alone,
 and a call costs the database 1.2 to 1.6 ms, whatever it carries. In the first seconds, while 600 stores in one process opened their connections, 1,273 of 12,000 writes failed.
 
 ## What is left

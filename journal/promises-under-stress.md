@@ -29,7 +29,7 @@ Eight cores, and turns of 10 s. A cell has the median turn's p99 in ms, and the 
 | Second rounds, % | 6.8 | 0 | 8.0 |
 | Write p50 and p99 over all turns, ms | 12, 476 | 17, 172 | 18, 695 |
 
-On 32 cores, with the commands of [the manual](../docs/performance.md#hot-keys-revocations-and-bursts) and turns of 1.7 s, some of them in the warm-up:
+On 32 cores, with the commands of the manual and turns of 1.7 s, some of them in the warm-up:
 
 | The median turn's p99, ms | As built | No rule | Promises of 3 ms | Write p50 without and with promises |
 |---|---|---|---|---|

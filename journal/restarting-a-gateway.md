@@ -34,7 +34,7 @@ The rest of a `MULTI` is recognised by an `EXEC` that comes before any `MULTI`. 
 its own, so the gateway could have started the write by then. Holding every connection's first write would tax programs that connect for each request.
 So it is held, for 50 ms, only in the gateway's first minute, and not if a long pipeline follows it.
 
-The bold cells send exactly the bytes of a transaction that never had a watch. Only the client can help, and [the manual](../docs/gateway.md#transactions-and-restarts) says how.
+The bold cells send exactly the bytes of a transaction that never had a watch. Only the client can help, and the manual says how.
 
 ## Spring
 

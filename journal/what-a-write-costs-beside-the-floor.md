@@ -62,7 +62,7 @@ so part of this gain may be only in the count. The floor has always written dire
 Each further step meets more live values. Now RocksDB is told to start a step only if the oldest files are 62% garbage, and after 5 s without success to go through any.
 The price is room, since the garbage no longer falls far below its limit: a node had 4.4 to 5.1 GB, from 4.4 to 4.5. A replica of the target's size takes steps of a 64th, so it should gain and lose little.
 
-Both together, three runs of each in turns on 32 idle cores, with 40,000 keys and TLS. [The roofline](../docs/roofline.md#a-write-in-storage) has the ratios.
+Both together, three runs of each in turns on 32 idle cores, with 40,000 keys and TLS. The roofline has the ratios.
 
 | | `7505ea1f`, 3,000/s | `02ee0bf2` | `7505ea1f`, 10,000/s | `02ee0bf2` |
 |---|---|---|---|---|
