@@ -11,6 +11,7 @@ import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.protocol.CacheStats.Count;
 import java.time.Duration;
 import java.util.List;
@@ -184,6 +185,11 @@ final class LocalReads {
     }
   }
 
+  /** A compressed value cannot be read where it lies, so it is fetched. */
+  private boolean isReadableAt(long place) {
+    return place != NOWHERE && !Compression.isMarked(cache.entries().at(place).header());
+  }
+
   /**
    * Looks up the keys that have not been fetched.
    *
@@ -200,7 +206,7 @@ final class LocalReads {
         sought++;
         long place = hits.locate(keys, i);
         long sinceNanos = place == NOWHERE ? 0 : hits.sinceNanos(keys.get(i).position(), place);
-        if (place != NOWHERE && Fetched.heldAt(startNanos, sinceNanos)) {
+        if (isReadableAt(place) && Fetched.heldAt(startNanos, sinceNanos)) {
           Entry entry = cache.entries().at(place);
           long version = entry.versionValue();
           local.set(i, entry, version == 0 ? hits.absence(keys.get(i), sinceNanos) : version);
