@@ -42,7 +42,10 @@ record Access(Security security, SocketFactory sockets, Login login) {
   }
 
   ClientBuilder builder(String seeds) {
-    return RangefenceClient.builder(seeds).security(security).warmUp(Duration.ZERO);
+    return RangefenceClient.builder(seeds)
+        .security(security)
+        .warmUp(Duration.ZERO)
+        .compression(true);
   }
 
   private static SocketFactory trusting(Path authority)

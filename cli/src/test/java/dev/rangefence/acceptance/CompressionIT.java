@@ -36,7 +36,10 @@ final class CompressionIT {
   private static final String TEXT = "allow-read.".repeat(2000);
   private static final Bytes VALUE = Bytes.utf8(TEXT);
   private static final ClusterSpec SMALL =
-      ClusterSpec.defaults().withCount(Role.CONTROLLER, 1).withCount(Role.CACHE, 1);
+      ClusterSpec.defaults()
+          .withCount(Role.CONTROLLER, 1)
+          .withCount(Role.CACHE, 1)
+          .withSetting(Role.CACHE, "compression", "on");
 
   @Test
   void onReplicatedStorage() throws Exception {
@@ -56,7 +59,7 @@ final class CompressionIT {
   private static void readInEveryWay(ClusterSpec spec) throws Exception {
     try (LocalCluster cluster = LocalCluster.temporary(spec);
         RangefenceClient client =
-            cluster.clientBuilder().readTimeout(Duration.ofMinutes(1)).build()) {
+            cluster.clientBuilder().compression(true).readTimeout(Duration.ofMinutes(1)).build()) {
       client.put(KEY, VALUE);
       cluster.nodes(Role.CACHE).forEach(LocalNode::kill);
       cluster.nodes(Role.CACHE).forEach(LocalNode::start);

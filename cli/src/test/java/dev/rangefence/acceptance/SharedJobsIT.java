@@ -38,12 +38,13 @@ final class SharedJobsIT {
     Path a = file("a", "");
     Path b = file("b", "");
     Path c = file("c", "");
-    assertThat(cli.ok("import", a, b, c, "--share=1/3").out()).contains("[2/3, 3/3]");
+    assertThat(cli.ok("import", a, b, c, "--compression", "--share=1/3").out())
+        .contains("[2/3, 3/3]");
     cli.run("get", "a0").fails(3, "closed");
     cli.run("import", b, a, c, "--share=2/3").fails(3, "no key was written");
     together(
-        () -> cli.ok("import", a, b, c, "--share=2/3"),
-        () -> cli.ok("import", a, b, c, "--share=3/3"));
+        () -> cli.ok("import", a, b, c, "--compression", "--share=2/3"),
+        () -> cli.ok("import", a, b, c, "--compression", "--share=3/3"));
     List<String> imported = exportOf(cli);
     assertThat(imported).hasSize(3 * KEYS_PER_FILE).allMatch(line -> line.contains(VALUE));
 

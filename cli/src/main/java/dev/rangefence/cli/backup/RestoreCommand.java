@@ -65,6 +65,9 @@ public final class RestoreCommand extends TargetedCommand {
       description = "Be the Kth of N processes that divide the work among them.")
   private Share share = Share.ALL;
 
+  @Option(names = "--compression", description = "Compress the values that are not compressed yet.")
+  private boolean compression;
+
   @Override
   protected void run() throws IOException {
     if (abandon
@@ -203,7 +206,7 @@ public final class RestoreCommand extends TargetedCommand {
     if (!Load.run(
         target,
         timeout,
-        new Load.Plan(source, Manifest.PARTS.size(), share),
+        new Load.Plan(source, Manifest.PARTS.size(), share, compression),
         new Progress("restored", ownKeys(manifest)),
         (load, index) -> write(folder, manifest.parts().get(index), load, index))) {
       return false;

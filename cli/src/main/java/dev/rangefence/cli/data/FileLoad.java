@@ -37,12 +37,12 @@ final class FileLoad {
             checked.put(piece, files.get(piece).summarize(_ -> {}, ImportFile.NOTHING_WRITTEN)));
   }
 
-  void run(Target target, Duration timeout) {
+  void run(Target target, Duration timeout, boolean compression) {
     long total = checked.values().stream().mapToLong(Summary::entries).sum();
     Load.run(
         target,
         timeout,
-        new Load.Plan(source(), files.size(), share),
+        new Load.Plan(source(), files.size(), share, compression),
         new Progress("imported", total),
         this::write);
   }

@@ -77,6 +77,9 @@ public final class ImportCommand extends TargetedCommand {
       description = "Be the Kth of N processes that divide the files among them.")
   private Share share = Share.ALL;
 
+  @Option(names = "--compression", description = "Compress the values.")
+  private boolean compression;
+
   private @Nullable RangefenceClient client;
   private boolean begun;
   private long leftAlone;
@@ -133,7 +136,7 @@ public final class ImportCommand extends TargetedCommand {
 
   private RangefenceClient client() {
     if (client == null) {
-      client = target.client(timeout);
+      client = target.client(timeout, it -> it.compression(compression));
     }
     return client;
   }
@@ -180,7 +183,7 @@ public final class ImportCommand extends TargetedCommand {
   private void load(List<ImportFile> files) throws IOException {
     FileLoad load = new FileLoad(files, share);
     requireNoOpenCluster();
-    load.run(target, timeout);
+    load.run(target, timeout, compression);
   }
 
   private long write(ImportFile input, long total, Predicate<Entry> counts) throws IOException {

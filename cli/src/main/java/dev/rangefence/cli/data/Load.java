@@ -53,7 +53,7 @@ public final class Load {
    *
    * @param source see {@link Loader#Loader}
    */
-  public record Plan(String source, int pieces, Share share) {}
+  public record Plan(String source, int pieces, Share share, boolean compression) {}
 
   /** Calls {@link Load#piece} for the piece of this number. */
   public interface Filler {
@@ -66,7 +66,7 @@ public final class Load {
   }
 
   private Load(Target target, Duration timeout, Plan plan, Progress progress) {
-    this.client = client(target, timeout);
+    this.client = client(target, timeout, plan.compression());
     this.loader = new Loader(target.admin(), client, plan.source(), plan.pieces());
     this.progress = progress;
     int wanted = PIECES_PER_GROUP * target.storage().overview().join().groups().size();
@@ -183,7 +183,7 @@ public final class Load {
       return false;
     }
     try {
-      Loader.open(target.admin(), client(target, timeout)).join();
+      Loader.open(target.admin(), client(target, timeout, false)).join();
       return true;
     } catch (CompletionException e) {
       throw unfinished(target, e);
@@ -207,8 +207,8 @@ public final class Load {
     return new CommandFailure(Exit.UNKNOWN, ClusterAccess.messageOf(cause) + ". " + state, cause);
   }
 
-  private static RangefenceClient client(Target target, Duration timeout) {
+  private static RangefenceClient client(Target target, Duration timeout, boolean compression) {
     Owners.await(target.admin(), timeout); // A new cluster has no cache server for a moment.
-    return target.client(timeout, it -> it.name(Loading.CLIENT_NAME));
+    return target.client(timeout, it -> it.name(Loading.CLIENT_NAME).compression(compression));
   }
 }

@@ -11,6 +11,7 @@ import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -80,9 +80,9 @@ public record Transaction(
     return new Transaction(keyChecks, prefixChecks, reformed, reportsRemovals);
   }
 
-  public boolean hasValue(Predicate<Bytes> test) {
+  public boolean hasCompressedValue() {
     for (Change change : changes) {
-      if (change.value() != null && test.test(change.value())) {
+      if (change.value() != null && Compression.isCompressed(change.value())) {
         return true;
       }
     }

@@ -42,7 +42,7 @@ public final class ClientBuilder {
   private OptionalLong copyMemoryBytes = OptionalLong.empty();
   private long readMemoryBytes = Runtime.getRuntime().maxMemory() / 4;
   private @Nullable ClusterId clusterId;
-  private boolean compression = true;
+  private boolean compression;
   private boolean followsSuccessor = true;
   private @Nullable Loop loop;
   private @Nullable Network network;
@@ -108,9 +108,13 @@ public final class ClientBuilder {
   }
 
   /**
-   * Whether to compress the values that this client writes, which it does by default. Readers get
-   * the same bytes either way. Turn it off if one value holds both a secret and text that an
-   * attacker chooses, since the compressed length can give the secret away.
+   * Whether to compress the values of over 1 KiB that this client writes. Every reader gets the
+   * same bytes either way.
+   *
+   * <p>JSON then takes about 30% of the network, memory and disk. It is off by default since
+   * readers must expand each value, which lengthens queries where bytes are not the limit. Turn it
+   * on where they are, unless one value holds both a secret and text that an attacker chooses. See
+   * journal/compression-as-a-switch.md.
    */
   public ClientBuilder compression(boolean on) {
     compression = on;

@@ -244,11 +244,8 @@ final class RoutingClient implements RangefenceClient {
             after(clock.nanos(), timeout)));
   }
 
-  /** A value that was read may be compressed already. */
   private Transaction inFormToSend(Transaction given) {
-    return given.hasValue(value -> Compression.header(value) > Compression.MAX_PLAIN_BYTES)
-        ? given.withValues(settings.compression() ? Compression::compress : Compression::expand)
-        : given;
+    return settings.compression() ? given.withValues(Compression::compress) : given;
   }
 
   private static WriteOutcome ofOneKey(BatchOutcome outcome) {

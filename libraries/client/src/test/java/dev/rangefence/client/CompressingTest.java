@@ -19,7 +19,7 @@ class CompressingTest {
   @ParameterizedTest
   @EnumSource(Copies.class)
   void aValueTravelsAndIsCopiedCompressed(Copies kinds) {
-    RangefenceClient client = cluster.client(builder -> builder.copies(kinds));
+    RangefenceClient client = cluster.client(builder -> builder.compression(true).copies(kinds));
     cluster.world.await(client.putAsync(KEY, VALUE));
 
     for (int read = 0; read < 10; read++) {
@@ -32,10 +32,10 @@ class CompressingTest {
   }
 
   @Test
-  void aClientThatIsToldNotToCompressExpandsAValueThatItHasRead() {
-    RangefenceClient client = cluster.client(builder -> builder.compression(false));
+  void nothingIsCompressedUnasked() {
+    RangefenceClient client = cluster.client(builder -> builder);
 
-    cluster.world.await(client.putAsync(KEY, Compression.compress(VALUE)));
+    cluster.world.await(client.putAsync(KEY, VALUE));
 
     assertThat(Compression.stored(cluster.get(KEY).value())).isEqualTo(VALUE.toByteArray());
   }
@@ -43,7 +43,7 @@ class CompressingTest {
   @Test
   void aServerOfTheLastReleaseGetsWhatWasWritten() {
     cluster.process("a").runRelease(ClusterVersion.V0_3);
-    RangefenceClient client = cluster.client(builder -> builder);
+    RangefenceClient client = cluster.client(builder -> builder.compression(true));
 
     cluster.world.await(client.putAsync(KEY, VALUE));
 

@@ -191,6 +191,7 @@ final class Workload {
 
   ClientBuilder builderFor(SimProcess process) {
     return RangefenceClient.builder(cluster.caches.stream().map(SimWorld::addressOf).toList())
+        .compression(true)
         .name(process.name())
         .loop(process.loop())
         .network(process)

@@ -293,9 +293,17 @@ final class AppServerCommand implements Callable<Integer> {
             ours ? 0 : peerLoops,
             copies,
             copyMebibytes == null ? null : copyMebibytes << 20,
-            heapMebibytes << 20);
+            heapMebibytes << 20,
+            systemOptions.compression);
     Application writer =
-        new Application(Caller.PLAIN, 1, ours ? 0 : 1, Copies.NONE, 0L, FLEET_HEAP_BYTES);
+        new Application(
+            Caller.PLAIN,
+            1,
+            ours ? 0 : 1,
+            Copies.NONE,
+            0L,
+            FLEET_HEAP_BYTES,
+            systemOptions.compression);
     Setup own = new Setup(endpoint, traffic(Shape.APP_SERVER), Clients.all(1), ledger, busy, 0, 0);
     Setup others =
         new Setup(endpoint, traffic(Shape.REST_OF_FLEET), Clients.all(1), ledger, writer, 0, 0);

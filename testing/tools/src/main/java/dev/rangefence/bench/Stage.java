@@ -126,7 +126,8 @@ final class Stage implements AutoCloseable {
             entrant.copies(),
             data.copyBytes(),
             Math.max(LEAST_HEAP_BYTES, BASE_HEAP_BYTES / processes)
-                + 3 * data.copyBytes() * data.clients() / processes);
+                + 3 * data.copyBytes() * data.clients() / processes,
+            options.compression);
     Path ledger = ledger(entrant.system(), traffic);
     return IntStream.range(0, processes)
         .mapToObj(process ->

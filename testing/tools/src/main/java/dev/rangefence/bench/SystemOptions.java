@@ -31,6 +31,9 @@ final class SystemOptions {
   private static final int CROWD = 200;
   private static final int PROCESSES_FOR_A_CROWD = 4;
 
+  @Option(names = "--compression", description = "Have Rangefence's Java clients compress values.")
+  boolean compression;
+
   @Option(
       names = "--server-cores",
       paramLabel = "N",

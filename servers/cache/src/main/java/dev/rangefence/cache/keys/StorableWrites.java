@@ -15,7 +15,7 @@ final class StorableWrites {
    * The write in a form that a cluster of this version may store (I10), or null if it is damaged.
    */
   static Request.@Nullable Write of(Request.Write write, ClusterVersion cluster) {
-    if (!write.transaction().hasValue(Compression::isCompressed)) {
+    if (!write.transaction().hasCompressedValue()) {
       return write;
     }
     try {

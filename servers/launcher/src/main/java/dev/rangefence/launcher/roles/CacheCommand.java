@@ -41,14 +41,13 @@ public final class CacheCommand extends MemberCommand {
       description = "The most to copy from a range's last owner (default: what fits in memory).")
   private long handoverBytes = CacheSettings.defaults().handoverBytes();
 
+  /** Why it is off: see journal/compression-as-a-switch.md. */
   @Option(
       names = "--compression",
       arity = "1",
-      paramLabel = "BOOLEAN",
-      description =
-          "Whether to compress the values that it reads from PostgreSQL (default:"
-              + " ${DEFAULT-VALUE}).")
-  private boolean compression = true;
+      paramLabel = "on|off",
+      description = "Whether to compress the values that it reads from PostgreSQL (default: off).")
+  private boolean compression;
 
   @Option(
       names = "--front",

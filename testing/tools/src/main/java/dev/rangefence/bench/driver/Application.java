@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param peerLoops the I/O threads of each client of a peer, or 0 for its blocking library
  * @param copyBytes the room for copies in each client, or null for the library's default
  * @param heapBytes of the process
+ * @param compression whether Rangefence's client compresses the values that it writes
  */
 public record Application(
     Caller caller,
@@ -18,7 +19,8 @@ public record Application(
     int peerLoops,
     Copies copies,
     @Nullable Long copyBytes,
-    long heapBytes) {
+    long heapBytes,
+    boolean compression) {
   /** How it calls the Java client, or a peer's. */
   public enum Caller {
     /** {@code getAllAsync} on the client's own loop, as a Netty application would. */

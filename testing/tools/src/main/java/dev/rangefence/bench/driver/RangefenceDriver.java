@@ -55,6 +55,7 @@ final class RangefenceDriver implements Driver {
                 credentials == null ? Security.none() : new TlsFolder(credentials).forClient())
             .readTimeout(TIMEOUT)
             .writeTimeout(TIMEOUT)
+            .compression(application.compression())
             .copies(application.copies());
     if (application.copyBytes() != null) {
       builder.copyMemoryBytes(application.copyBytes());

@@ -91,7 +91,14 @@ public final class Load implements AutoCloseable {
     this.catalog = new Catalog(this, prefix, new SplittableRandom(~seed));
     for (int i = 0; i < traffic.clients(); i++) {
       String client = name + "-" + (i + 1);
-      add(client, builder.get().name(client).copies(COPIES.get(i % COPIES.size())).build());
+      add(
+          client,
+          builder
+              .get()
+              .name(client)
+              .compression(true)
+              .copies(COPIES.get(i % COPIES.size()))
+              .build());
     }
   }
 
