@@ -91,8 +91,9 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Memory that holds data](memory-that-holds-data.md) | Not shipped |
 | [Memory for replies](memory-for-replies.md) | Shipped |
 | [Bounding unfinished frames](unfinished-frames.md) | Shipped |
-| [Compressing values](compressing-values.md) | Shipped |
+| [Compressing values](compressing-values.md) | Not shipped |
 | [Values are compressed by default](compressed-by-default.md) | Not shipped |
+| [Compression ships as a switch](compression-as-a-switch.md) | Shipped |
 
 ## Overload
 
@@ -206,6 +207,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A backup that hides another](a-backup-that-hides-another.md) | Shipped |
 | [A cluster opens once](a-cluster-opens-once.md) | Shipped |
 | [Sharing an import, a backup or a restore](sharing-bulk-jobs.md) | Not shipped |
+| [A load in pieces](a-load-in-pieces.md) | Shipped |
 
 ## PostgreSQL
 
@@ -257,6 +259,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Users and keys that were written by hand](hand-written-security-files.md) | Shipped |
 | [A withdrawn prefix ends all that a link holds](what-a-prefix-covers.md) | Shipped |
 | [Working with one release back, and refusing what is older](one-release-back.md) | Shipped |
+| [A version for the whole cluster](a-cluster-version.md) | Shipped |
 | [Checking an upgrade](checking-an-upgrade.md) | Shipped |
 | [How long a command takes to start](starting-a-command.md) | Shipped |
 | [Living inside a framework](living-inside-a-framework.md) | Shipped |

@@ -1,5 +1,7 @@
 # A cluster opens once
 
+The read-back now goes [piece by piece](a-load-in-pieces.md).
+
 ## The problem
 
 `restore` closed a live cluster and reopened it, and `import` wrote into a live one. Scripts on real processes showed what that allowed in 0.3.2:

@@ -1,6 +1,6 @@
 # Values are compressed by default
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released. [compression-as-a-switch.md](compression-as-a-switch.md) has what was.
 
 Evidence: codecs timed on real policies, benchmarks with compression on and off, the simulation with processes that lack compression, and an upgrade from 7c8a25b4.
 

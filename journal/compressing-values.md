@@ -1,5 +1,7 @@
 # Compressing values
 
+Status: outdated by [compression-as-a-switch.md](compression-as-a-switch.md).
+
 Real metadata compresses severalfold, and a cache tier is sized by network and memory. We would compress at the writer by default
 only if `tables` gained and `catalog` lost nothing.
 

@@ -1,6 +1,6 @@
 # Sharing an import, a backup or a restore
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released. [a-load-in-pieces.md](a-load-in-pieces.md) has what was.
 
 Evidence: tests (`SharedJobsIT`, `PartCopierTest`), and one run of each variant on one machine. Nothing of the example's size has been run.
 
