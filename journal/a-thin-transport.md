@@ -105,6 +105,34 @@ The burst's p99 is about the same for both systems. We guess that it is a pause 
 We planted five bugs, and the test for each failed: a close without the monitor, no flag around a send, a job that forgets an edge, a timer that does not look again, and too little room for a record.
 Lincheck cannot restore Netty's pool between its runs, so a wire takes its buffers through an interface.
 
+## With the full data, on a slow host
+
+Three runs of `bench app-server --tls --quick --against memcached` had 300,000 objects, of which 4.4 keys in 8 travelled, and three turns of 2 s for each variant.
+Our cores waited 358, 285 and 89 s for the host in runs of about 260 s, and memcached took a quarter more CPU than usual. So **these runs say little about tails**, and no quiet run of this build exists.
+
+| | Rangefence, as shipped | memcached |
+|---|---|---|
+| CPU of client and servers, µs a query | 403 + 444; 347 + 383; 336 + 379 | 566 + 539; 489 + 488; 501 + 494 |
+| Rate per core, to memcached's | 1.30; 1.34; 1.39 | |
+| Steady p99 of the median turn, ms | 16; 2.6; 2.2 | 8; 3.5; 4.4 |
+| The same in a burst | 323; 51; 50 | 23; 17; 40 |
+| The same in a spell | 44; 8.5; 9.6 | 4.2; 3.5; 3.8 |
+| First 2 s, p99 | 162 to 659 | 45 to 100 |
+
+**The target of 1.5 times is missed by a tenth.** With the first spare at six jobs, the same runs had 1.28, 1.34 and 1.34, at a steady p99 of 8.4, 2.6 and 2.5 ms.
+The rest is where the table above has it: half of the client and two thirds of the servers are the kernel and the cipher, so only fewer messages can gain much.
+
+**The burst's target of half memcached's p99 is missed too.** Three times the load is about all that one client can do on such a host. Its median rose to 18 ms or more, and it fell back on sharing requests.
+About 50 µs of a query run under the loop's lock on a quicker machine, which is 60% of the time in a burst. Of that, the benchmark's callback is a quarter, and copying values to the heap a fifth.
+
+We tried other ways to wait for that lock. None is proven, so none ships. Commit 3a29c3e3 has them, and the rig that switches between them.
+
+| Variant | Evidence |
+|---|---|
+| Spin ten times as long, let spares wait 60 µs for more jobs, and wake one for every four further jobs | In the runs above, burst p99s of 135, 28 and 24 ms, for 3% more steady client CPU. At 10,000 queries a second on 12 cores of a crowded machine, no better than what ships |
+| The longer spin alone, or with the wait | No better on that machine |
+| A longer spin that claims the lock, so that two spinners never race for its monitor | There, a lower median in six of seven pairs of turns: 1.1 ms against 1.5, for 5% more CPU. Time this one first on a quiet machine |
+
 ## Cold clusters on four cores
 
 `verify snapshots --short --seed 438896` had lost reads in its first seconds on four cores, where f7df50ab, from before this transport, had passed. We suspected the transport.

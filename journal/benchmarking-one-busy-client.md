@@ -73,4 +73,4 @@ Compressing peers, limited links and `bench groups` need features that are not i
 ## The quick form had too little data
 
 `--quick` had 100,000 objects, so its pool's keys recurred three times as often. Once the room for copies grew with use, the client kept many of them, and the rate per core read 2.0 times memcached's where the full form had about 1.4.
-A fixed room would have hidden any change to the room's growth. So `--quick` now has all 300,000 objects, and takes about 35 s longer.
+A fixed room would have hidden any change to the room's growth. So `--quick` now has all 300,000 objects, and takes about 35 s longer. In three runs, 4.4 to 4.5 of 8 keys then travelled.

@@ -69,7 +69,7 @@ The same sitting had three cold starts for each length, in turns. Its host was b
 | 20,000 | 2.8 to 2.9 | 57; 101; 228 |
 | memcached | 1.9 to 2.2 | 32; 27; 32 |
 
-So the aim of 10 ms is missed by four to ten times, and memcached's client misses it too. In one profile of the first 300 ms after a short rehearsal, compilers had 59% of the process's CPU, and the loop's lock was held for four fifths of the time.
+So the aim of 10 ms is missed by four to ten times, and memcached's client misses it too. On [a much slower host](a-thin-transport.md#with-the-full-data-on-a-slow-host), six starts had 162 to 659 ms, and no failure. In one profile of the first 300 ms after a short rehearsal, compilers had 59% of the process's CPU, and the loop's lock was held for four fifths of the time.
 The client has no copies yet, so all eight keys of a query travel, and many are stored. Netty's pool also takes its first chunks from the kernel, and branches that the rehearsal never took throw compiled code away.
 
 ## What it costs
