@@ -119,3 +119,30 @@ Three nodes on six cores and one shared disk took 3,000 writes a second of 20 KB
 | The same again | 90 | 61 | 59 | 28 | 5 | 182 | 153 |
 
 The aim of 155 KB is missed as charged, and met in one run of two by the last column. The CPU was 1.52, 1.55 and 1.40 ms a write. The log and the flushes alone are 121 KB, so a large gain needs [compression](compressing-values.md) or [one write of each value](writing-a-value-once.md).
+
+## Beside etcd, on a quiet machine
+
+A profile showed a cost that came after the counts above. A leader told both followers after each commit how far its log was on record. That was half of all messages between replicas.
+We first sent that news at most every 20 ms, and a seeded test failed: with no controller, the next leader would not show the last write. So a group now pauses only after 100 such messages in a second.
+In a busier group, the keys of its last 20 ms stay unreadable if the leader and all controllers fail together.
+
+Three nodes without TLS shared 32 idle cores and one disk. They took 3,000 writes a second of 20 KB to 40,000 keys, for 14 s after a flood and 10 s of warming. Each cell has three runs, taken in turns. The host was busy in the last run of rows 2 to 4.
+
+| | CPU a write, ms | KB as charged | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 5fe57bb8 | 1.80; 1.67; 1.81 | 216; 206; 224 | 1.9; 2.8; 1.8 | 7.4; 72; 6.7 |
+| **Paced news, and zeros in single blocks: shipped** | 1.62; 1.60; 1.46 | 164; 163; 159 | 1.8; 2.0; 2.2 | 6.9; 5.8; 173 |
+| The same with one entry in flight | 1.45; 1.59; 1.26 | 159; 165; 159 | 3.3; 3.2; 12.7 | 69; 9.1; 101 |
+| Paced news, and direct writes for the log and RocksDB | 1.63; 1.57; 1.72 | 143; 145; 151 | 2.2; 2.2; 2.5 | 13; 27; 13 |
+| etcd 3.4.16, straight after its fill | 1.09; 1.16; 1.21 | 164; 162; 167 | 3.3; 3.8; 3.1 | 307; 129; 30 |
+| The floor | 0.29; 0.29; 0.28 | 61 | 0.9; 0.8; 0.8 | 1.6; 1.4; 1.5 |
+
+**All three aims are missed:** 155 KB, three times the floor's p99, and etcd's CPU. The trial paused from the first message on, so the shipped code sends up to 100 more a second in each group.
+
+The two shipped changes ran together, but act on different threads. The news took 200 µs from the groups' and the links' loops. The smaller zeros took the log's charge from 115-135 KB to 70-79, because Linux caches a file in pieces as large as its first writes.
+That gain is only in the count. With the log as asked, a write took 145 to 152 KB both before and after.
+
+Direct writes meet the aim in bytes, for the same empty reason, and double the p99. One entry in flight nearly doubles the p50. Neither ships.
+
+On our usual machine a quarter of the CPU was the kernel zeroing fresh pages for flushes, and direct writes removed that. The quiet machine has no such cost, so we nearly tuned for one host.
+What is left is spread over the log's syncs (0.38 ms), the peer loops (0.34), the groups' loops (0.28), RocksDB's background (0.21) and the compiler (0.12). etcd has one group where we have three, so we suppose that it pays less for each entry.
