@@ -149,11 +149,6 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
-  public boolean isDisputed() {
-    return false;
-  }
-
-  @Override
   public Membership membership() {
     return group.membership();
   }

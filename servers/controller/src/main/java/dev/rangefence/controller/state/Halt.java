@@ -13,11 +13,10 @@ public enum Halt {
           + " controllers of the cluster still work, wipe this one. Otherwise run 'rangefence"
           + " recover'"),
 
-  /** Storage has another id, or none, or a group of it has two histories. */
+  /** Storage has another id, or none. */
   OTHER_STORAGE(
       "storage is empty or another cluster's, and not the one that these controllers ran on. Bring"
-          + " that one back, or wipe the controllers' folders to start again with what is there."
-          + " But first see the storage nodes' health: if they are from two histories, choose one"),
+          + " that one back, or wipe the controllers' folders to start again with what is there"),
 
   /** As {@link #STATE_OLD}, but a voter that may have the newer state has yet to answer. */
   VOTER_AWAY(
