@@ -78,6 +78,11 @@ The superuser now runs some 300 lines, where there were five. `SchemasTest` has 
 
 `RF.STEP` compared versions to tell whether earlier answers still held. A row that cannot be kept has a new version at each read, so such a read never ended. It now compares a fronted key's value alone.
 
+## Two planted bugs that random faults missed
+
+With a writer in rounds (F8) added to the simulation, a search of some minutes found no seed for two planted bugs: a hand-over that ignores a drop, and a writer that skips its drops without the intent on all keys. Spin finds both.
+So do short stories with no faults, in which no later write drops the stale key.
+
 ## Left open
 
 - All tables share one generation, so DDL on one empties the others.

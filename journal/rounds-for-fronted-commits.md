@@ -14,10 +14,23 @@ So it never waits for a writer, and a writer wakes once. With 16 writers, 7.3 to
 
 A round's end could have been the proof, with no tickets. But one paused client would then hold up every commit for 500 ms. So the gate opens after 5 ms at most, and a writer whose twin is not locked waits for a later round.
 
-`docs/front.md` has the figures. All targets were met, but for one run of three with 3,403 commits a second. We did not time the prototype's gate beside this one, so the rounds' own gain is not measured.
+| Three runs each | A busy machine | The shipped build, at a load average of about 200 |
+|---|---|---|
+| Added to a commit, ms | 0.86 to 0.97 | 2.49, 1.42, 1.87 |
+| Commits a second | 3,975, 3,403, 3,566 | 1,759, 2,228, 2,285 |
+| The same with no triggers | 43,000 to 67,000 | 41,099, 33,454, 49,485 |
+| 100,000 rows, s | 2.7 to 3.4 | 5.93, 6.35, 5.67 |
+| 8 fronted hits, µs | 154 to 163 | 184, 171, 263 |
+| 8 ordinary hits, µs | 163 to 190 | 223, 191, 183 |
+
+So the first sitting met the targets but for one run, and **the second missed all three for writers.** Between the two, the schema was split and drops began to outwait warranties.
+We suspect the machine, but did not time the two builds alternately, so a regression is not ruled out. Nor did we time a cluster that fronts nothing, which pays one volatile read for each key.
+
+We did not time the prototype's gate beside this one, so the rounds' own gain is not measured.
 
 On the catalog's schema (50,000 tables, 141,000 grants), with its two tables fronted under four names, the hot check took a median of 12, 19 and 8 µs, against 163, 175 and 159 µs for the recursive query. They agreed in 200 of 200 cases.
 Its p99 was 28, 781 and 27 µs, against 374, 485 and 576.
+That check is now part of `bench front`. In the second sitting it took 21, 41 and 10 µs against 258, 214 and 213, with a p99 of 46, 1,357 and 32 against 972, 729 and 838. We do not know why one run in three has that tail.
 
 ## A bound for bulk jobs
 
