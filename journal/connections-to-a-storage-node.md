@@ -27,3 +27,7 @@ Only the socket is shared. Each loop keeps its own queues, windows and search fo
 
 - Whole stores on eight of the loops would have put the encryption of all writes and misses on a quarter of the cores. Here the four loops of a set take turns to run a new connection.
 - One loop for each group would give the fewest connections, but every server of two loops or more would pay for the changes of thread.
+
+With 32 loops, `SharedLinksStoriesTest` counts 25 connections to a node, and 97 without the sharing. A real server had 25 too, and the five promises held in 32,000 recorded operations.
+That machine was overloaded, and one key was out for 10.7 s, which we did not trace. **We have not timed the changes of thread:** with and without sharing, the benchmark did not end in the minute that it had there.
+Each loop still has a connection of its own to the leading controller, which makes about 5,400 for 145 servers.

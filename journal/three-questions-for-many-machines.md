@@ -10,7 +10,7 @@ One machine of 32 cores cannot answer these. Each names the smallest cluster tha
 | Does a fleet come back by itself from a cold start, and from the loss of a zone, at 70% of its highest load? | Killing a process there gives its cores to the survivors, and misses take cores from hits | 24 cache servers, 9 storage nodes, 3 controllers, 24 machines for clients |
 | Does the write rate grow in line from 3 to 12 storage nodes, and hold for 30 minutes through a refill? | All nodes share one disk | 12 storage nodes, 3 controllers, 8 machines for writers |
 
-[scale.md](../docs/scale.md) has the final figures. The answers are: yes but for hot keys that are rewritten; yes; and yes.
+[scale.md](../docs/scale.md) has the final figures. The answers are: yes but for hot keys that are rewritten; yes; and yes but for the writes of a slow machine's group.
 
 ## Method
 
@@ -70,7 +70,9 @@ When its peer was emptied it led two groups and sent both copies, while the thir
 Nothing weighs a node's speed when leaders are placed. That is not cured.
 
 With 4 cores, the rate for each node was 1,470, 1,680 and 1,400. A write cost 1.25 ms of CPU, and put 163 KB on the three disks by the devices' own counters. A run of one minute says 125 KB, since garbage collection has not begun.
-In the refill, two of the three replicas were copied twice: the first copies were done after 32 s, and the node after 123 s. A group's log then covered about 40 s of writes, so we suppose that it was cut before the node had replayed it.
+Every 20 s of the half hour had 11,600 to 11,800 writes a second, and the fullest disk stayed near 5.7 GB. Three times a host took 44 to 54% of a node's time.
+Single writes then took 3, 8 and 18 s with their resends, and in the last two no leader changed.
+In the refill, two of the three replicas were copied twice: the first copies were done after 32 s, and the node after 123 s. A group's log then covered about 40 s of writes, so we suppose that it was cut before the node had replayed it. We did not confirm that.
 
 Our writers first took the high token that `bench storage` uses. The controllers rightly took themselves for a restored copy, and stopped.
 
