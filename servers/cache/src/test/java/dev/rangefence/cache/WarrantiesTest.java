@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.protocol.CacheMessage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -14,10 +15,18 @@ final class WarrantiesTest extends Story {
   private final RawClient reader = clientOf(a);
 
   @BeforeEach
-  void askForTheLongestTerm() {
+  void askOftenForTheLongestTerm() {
     committed(client.put("k", "old"));
     committed(client.put("other", "old"));
     reader.warrantyNanos = Integer.MAX_VALUE;
+    IntStream.range(0, 300).mapToObj(_ -> reader.get("sought")).toList().forEach(this::await);
+  }
+
+  @Test
+  void aServerThatIsSeldomAskedGivesNone() {
+    world.runFor(ofMillis(300));
+
+    assertThat(warrantyOf("k")).isZero();
   }
 
   private Duration warrantyOf(String... keys) {

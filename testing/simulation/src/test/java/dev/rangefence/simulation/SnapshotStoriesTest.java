@@ -22,7 +22,11 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.protocol.AskBatch;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.testkit.SimProcess;
@@ -248,10 +252,19 @@ class SnapshotStoriesTest {
     assertThat(crowd.stream().mapToLong(each -> each.stats().recalls()).sum()).isEqualTo(32);
   }
 
-  /** The reader then asks for warranties (S8). Those that it has had so far run out. */
+  /** The reader then asks for warranties (S8), and so many others do that it gets them. */
   private void meetAYoungAnswerSlowly() {
     readWhile(() -> writer.putAsync(SECRET, Bytes.utf8("private")));
-    world.runFor(ofMillis(200));
+    SimProcess others = cluster.newProcess("others", Role.CLIENT);
+    AskBatch asks = new AskBatch(1).add(Key.of("{group}other"), 0, false);
+    others.run(() -> {
+      Link<CacheMessage> link =
+          others.connect(SimWorld.addressOf(NEAR), CacheMessage.PROTOCOL, others.loop(), (_, _) -> {});
+      for (int call = 1; call <= 300; call++) {
+        link.send(call, new Request.Read(0, false, false, false, asks, 1000, 1));
+      }
+    });
+    world.runFor(ofMillis(20));
   }
 
   /** A read that the far server hears of only after 40 ms, in which the changes begin. */

@@ -27,14 +27,34 @@ public final class Warranties {
   /** Times count in ticks of 131 µs since the server started. */
   private static final int TICK_SHIFT = 17;
 
+  /** Each request adds so much to the demand, which falls as time passes. */
+  private static final long NANOS_PER_REQUEST = 1_000_000;
+
+  private static final long ENOUGH_DEMAND_NANOS = 32 * NANOS_PER_REQUEST;
+  private static final long MAX_DEMAND_NANOS = 256 * NANOS_PER_REQUEST;
+
   private final AtomicLongArray slots = new AtomicLongArray(SLOTS);
   private final AtomicLong latestTick = new AtomicLong();
   private final Loop loop;
   private final long originNanos;
 
+  /** A lost update only blurs an estimate. */
+  private volatile long demandUntilNanos;
+
   Warranties(Loop loop) {
     this.loop = loop;
     this.originNanos = loop.clock().nanos();
+    this.demandUntilNanos = originNanos;
+  }
+
+  /**
+   * Counts a snapshot's request for warranties, and says whether over 1,000 come each second. The
+   * further rounds of fewer do not burden a server, so no write should wait to spare them.
+   */
+  public boolean countDemand(long nowNanos) {
+    long demandNanos = Math.max(0, demandUntilNanos - nowNanos) + NANOS_PER_REQUEST;
+    demandUntilNanos = nowNanos + Math.min(demandNanos, MAX_DEMAND_NANOS);
+    return demandNanos > ENOUGH_DEMAND_NANOS;
   }
 
   /**

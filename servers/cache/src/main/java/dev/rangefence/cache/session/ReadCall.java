@@ -11,7 +11,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
-import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.AnswerBatch;
@@ -46,8 +45,6 @@ final class ReadCall {
   private static final int SCARCE_FRAME_BYTES = 32 << 10;
   private static final int OVERHEAD_BYTES_PER_KEY = 64;
   private static final int SAMPLE_ONE_IN = 64;
-  private static final int FEW_KEYS = 4;
-  private static final long[] NO_WARRANTIES = {};
 
   /** How many misses may be out once their values have begun to arrive faster than they leave. */
   private static final int MISSES_WHEN_SLOW = 2;
@@ -75,15 +72,11 @@ final class ReadCall {
   private int missesOut;
   private int nextSample;
   private int unchanged;
-  private int leasesGranted;
   private boolean awaitingRoom;
   private boolean replied;
   private boolean timed;
   private long startNanos;
   private long heldBytes;
-
-  /** The warranty that the frame in hand gives in place of a lease (R9). */
-  private long fixedTermNanos;
 
   ReadCall(ClientSession session, long call, Request.Read request, AskedPages pages) {
     this.pages = pages;
@@ -196,8 +189,8 @@ final class ReadCall {
     BitSet misses = new BitSet();
     int missCount = 0;
     long instantNanos = shared.clock().nanos();
-    long[] warrantyEnds = grantWarranties(keys, instantNanos);
-    fixedTermNanos = 0;
+    Grants grants = new Grants(session, request, startNanos);
+    grants.warrant(keys, instantNanos);
     try (Hits hits = shared.hits()) {
       int bytes = 0;
       int index = toLookUp.nextSetBit(0);
@@ -214,7 +207,8 @@ final class ReadCall {
           long version = entry.versionValue();
           long ageNanos = Ages.of(instantNanos, sinceNanos);
           boolean leased =
-              isToLease(keys, index, ageNanos) && lease(keys, index, version, ageNanos, hits);
+              grants.isToLease(keys, index, ageNanos)
+                  && grants.lease(keys, index, version, ageNanos, hits);
           if (version == Version.ABSENT.value()) {
             answers.absent(index, leased, ageNanos, hits.absence(keys, index, sinceNanos));
           } else if (!answerWithNoValue(
@@ -239,30 +233,12 @@ final class ReadCall {
             true,
             leaseNanosLeft,
             Trace.withSpacing(promptTrace(), spacingNanos),
-            Math.max(
-                fixedTermNanos, shortestWarrantyNanos(answers, keys, warrantyEnds, instantNanos)));
+            grants.warrantyNanos(answers, keys, leaseNanosLeft));
       }
     }
     if (!misses.isEmpty()) {
       dispatch(keys, misses, mayWait());
     }
-  }
-
-  private long[] grantWarranties(AskTable keys, long nowNanos) {
-    return request.warrantyNanos() == 0
-        ? NO_WARRANTIES
-        : shared.leases().warranties().grant(keys, nowNanos, request.warrantyNanos());
-  }
-
-  /** A release outwaits only the warranties that were granted before it began (L6). */
-  private long shortestWarrantyNanos(AnswerBatch hits, AskTable keys, long[] ends, long nowNanos) {
-    long nanos = request.warrantyNanos();
-    for (int row = 0; row < hits.size() && nanos > 0; row++) {
-      int index = hits.index(row);
-      boolean serving = shared.ownership().isServing(keys.position(index));
-      nanos = serving ? Math.min(nanos, ends[index] - nowNanos) : 0;
-    }
-    return nanos;
   }
 
   /** Adds the answer and returns true, unless its value has to be sent. */
@@ -286,43 +262,6 @@ final class ReadCall {
       return false;
     }
     return true;
-  }
-
-  /** R5. A key in a larger request costs this server too little to be worth counting. */
-  private boolean isToLease(AskTable keys, int row, long ageNanos) {
-    return keys.wantsLease(row)
-        || (keys.size() <= FEW_KEYS
-            && request.takesLeases()
-            && session.holder().isOffered(keys.hash(row), ageNanos, startNanos));
-  }
-
-  /** Says whether it has granted a lease. A lone value may get a warranty instead (R9). */
-  private boolean lease(AskTable keys, int row, long version, long ageNanos, Hits hits) {
-    if (asks.size() > 1
-        || version == Version.ABSENT.value()
-        || link.peerVersion() == ClusterVersion.V0_3) {
-      return grantLease(keys, row, version, hits);
-    }
-    long nowNanos = shared.clock().nanos();
-    long lastedNanos = ageNanos + nowNanos - startNanos;
-    long termNanos =
-        shared.leases().fixedTermNanos(keys.position(row), keys.hash(row), lastedNanos);
-    if (termNanos == 0 && grantLease(keys, row, version, hits)) {
-      return true;
-    }
-    long endNanos = shared.leases().warranties().grant(keys, nowNanos, termNanos)[row];
-    fixedTermNanos = hits.mayLease(keys, row, version) ? endNanos - startNanos : 0;
-    return false;
-  }
-
-  /** The second look is the one that counts: a write may have come and gone before registering. */
-  private boolean grantLease(AskTable keys, int row, long version, Hits hits) {
-    boolean granted =
-        hits.mayLease(keys, row, version)
-            && session.holder().register(keys.position(row), keys.hash(row), startNanos)
-            && hits.mayLease(keys, row, version);
-    leasesGranted += granted ? 1 : 0;
-    return granted;
   }
 
   private void dispatch(AskTable keys, BitSet misses, boolean mayWait) {
@@ -371,12 +310,10 @@ final class ReadCall {
       boolean simultaneous,
       long leaseNanosLeft,
       long trace,
-      long warrantyNanos) {
+      int warrantyNanos) {
     noteReply();
     shared.counters().add(Count.UNCHANGED, unchanged);
-    shared.counters().add(Count.LEASES_GRANTED, leasesGranted);
     unchanged = 0;
-    leasesGranted = 0;
     link.send(
         call,
         new Reply.Answers(
@@ -386,7 +323,7 @@ final class ReadCall {
             trace,
             answers,
             session.holder().recallsSent(),
-            (int) Ages.lessDrift(Math.min(warrantyNanos, leaseNanosLeft))));
+            warrantyNanos));
   }
 
   /** For what is answered at once. Clients size their windows by the loop's delay. */
@@ -466,16 +403,6 @@ final class ReadCall {
       offerStands = stands;
     }
 
-    /** R7: as for a key, the look that counts comes after the registration. */
-    private boolean grantPage() {
-      boolean granted =
-          offerStands != null
-              && session.holder().register(key.position(), key.hashCode(), startNanos)
-              && offerStands.getAsBoolean();
-      leasesGranted += granted ? 1 : 0;
-      return granted;
-    }
-
     /** Refuses it, and says so, if its user has lost the key meanwhile. */
     boolean declineIfForbidden() {
       if (!session.permission().mayRead(key)) {
@@ -505,18 +432,22 @@ final class ReadCall {
     void deliver(Stored stored, long ageNanos) {
       Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
       AnswerBatch one = new AnswerBatch(1);
-      fixedTermNanos = 0;
+      Grants grants = new Grants(session, request, startNanos);
+      AskTable keys = alone();
       try (Hits hits = shared.hits()) {
         long version = stored.version().value();
         boolean leased =
-            isPage() ? grantPage() : wantsLease && lease(alone(), 0, version, ageNanos, hits);
+            isPage()
+                ? offerStands != null && grants.leasePage(key, offerStands)
+                : wantsLease && grants.lease(keys, 0, version, ageNanos, hits);
         if (stored.version().isAbsent()) {
           one.absent(index, leased, ageNanos, Absence.of(stored.version(), bound).encode());
         } else if (!answerWithNoValue(
             one, index, heldVersion, version, value.length(), leased, ageNanos)) {
           one.found(index, leased, ageNanos, version, value);
         }
-        send(one, false, hits.leaseNanosLeft(), trace(), fixedTermNanos);
+        long leaseNanosLeft = hits.leaseNanosLeft();
+        send(one, false, leaseNanosLeft, trace(), grants.warrantyNanos(one, keys, leaseNanosLeft));
       }
     }
 
