@@ -56,6 +56,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Lease a key only where that saves messages](leases-that-save-messages.md) | Shipped |
 | [Read leases on quiet links](leases-on-quiet-links.md) | Shipped |
 | [The tail of many light clients](many-light-clients.md) | Shipped |
+| [A stall that lasts](a-stall-that-lasts.md) | Shipped |
 | [One fetch for a crowd](one-fetch-for-a-crowd.md) | Shipped |
 | [Keeping decoded values](keeping-decoded-values.md) | Shipped |
 

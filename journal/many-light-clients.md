@@ -1,5 +1,7 @@
 # The tail of many light clients
 
+[A stall that lasts](a-stall-that-lasts.md) traces the tail that this entry leaves.
+
 ## The baseline
 
 f7df50ab, with `--against memcached-alike --rate 4000 --turns 3 --duration 30s --burst --seed 1`. Each workload had ten cores of a virtual machine whose other cores were busy. One run each, with its turns in brackets.

@@ -92,3 +92,4 @@ In `Fleet`, with 300 clients and an owner of 8,800 messages a second, three seed
 **The aim of 100 ms for the second row is missed,** and its test is still expected to fail. A write costs each client a recall, an acknowledgement, a read and an answer. That is 1,200 messages, or 136 ms of this owner's time,
 and no client can read between its recall and its answer. Holding reads comes near that floor. We left it out, since it makes readers wait for a paused holder and still misses the aim.
 Only fewer messages would do: an acknowledgement that also asks for the next version would leave about 70 ms, by arithmetic. It changes the protocol, and was not built.
+[Leases with a fixed end](a-stall-that-lasts.md#recalls-from-a-crowd) have since replaced most of those recalls.

@@ -1,6 +1,6 @@
 # Spells of writes
 
-Status: current. Evidence: a simulation, and turns within single runs on a crowded virtual machine, unless a table says otherwise.
+Status: current, but promises on quiet keys now ship as [warranties](a-stall-that-lasts.md), and that entry found a thread for questions needless. Evidence: a simulation, and turns within single runs on a crowded virtual machine, unless a table says otherwise.
 
 ## The problem
 
