@@ -100,3 +100,8 @@ The variants took turns on the same 10 s of traffic, four times, after three suc
 
 So the p99s do not tell the variants apart. In `flash`, the turns with both had a third fewer queries of over 2.5 ms, and a fifth as many slow further rounds.
 The turn of 126 ms was the first of its three, and began in a server's collection: these rules do not end every queue.
+
+## Errors in loading
+
+Nearly all errors before the timed steps are writes of the data that a cold cluster refuses for overload: 11 to 13% of them on a crowded machine. A later pass writes them.
+A window of half a second of the loader's own commits changed nothing, and is out. We suspect that one of the 320 clients takes most of the shared window, and that the server's fair queue then starves it. That is untested.

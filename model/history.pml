@@ -1,6 +1,6 @@
 /*
  * A database that restarts, fails over and is restored, under two cache servers and the leading
- * controller: rules H1 to H5 of docs/protocol.md. Each server writes one key, in a slot of its own,
+ * controller: rules H1 to H5 of docs/internals/postgres-history.md. Each server writes one key, in a slot of its own,
  * so a key's value is its slot's count. Either server may read either key from the database.
  *
  * Servers may be slow but do not die: promotion.pml has one that does. They answer without waiting

@@ -1,5 +1,5 @@
 /*
- * A former database beside the copy that was restored in its place: rule H3 of docs/protocol.md.
+ * A former database beside the copy that was restored in its place: rule H3 of docs/internals/postgres-history.md.
  *
  * Host 0 is in use first. Its dump is restored on host 1, and the controllers go on from there with
  * tokens that may be below host 0's. No token is drawn twice, which stands for the random skip.

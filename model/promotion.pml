@@ -1,6 +1,6 @@
 /*
  * A standby is promoted while the former primary may run on, with one cache server that may be dead
- * or cut off from the controller: rules H6 and H7 of docs/protocol.md. history.pml has the rest.
+ * or cut off from the controller: rules H6 and H7 of docs/internals/postgres-history.md. history.pml has the rest.
  *
  * The standby is one of four kinds. The server can reach the primary throughout, and the store's
  * address names both hosts. An operator may accept the doubt without stopping anything.

@@ -1,5 +1,5 @@
 /*
- * Controllers that have lost their mark choose a database: rule H9 of docs/protocol.md.
+ * Controllers that have lost their mark choose a database: rule H9 of docs/internals/postgres-history.md.
  *
  * Host 0 is the first primary, and host 1 its standby, which may lag. A primary may stop and boot
  * again as it was. A fail-over may be given up after its life has begun. One server makes two

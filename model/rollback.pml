@@ -1,6 +1,6 @@
 /*
  * A disk is rolled back on its timeline, which looks like a restart, while the cache server that
- * wrote last may be dead or stalled: rule H8 of docs/protocol.md. history.pml has the rest.
+ * wrote last may be dead or stalled: rule H8 of docs/internals/postgres-history.md. history.pml has the rest.
  *
  * One server makes one write, which a reader may see first. Others write too, in the same slot.
  * The controllers may stay silent for ever, and the server then says nothing.
