@@ -27,7 +27,6 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Request;
-import dev.rangefence.protocol.Request;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -259,7 +258,8 @@ class SnapshotStoriesTest {
     AskBatch asks = new AskBatch(1).add(Key.of("{group}other"), 0, false);
     others.run(() -> {
       Link<CacheMessage> link =
-          others.connect(SimWorld.addressOf(NEAR), CacheMessage.PROTOCOL, others.loop(), (_, _) -> {});
+          others.connect(
+              SimWorld.addressOf(NEAR), CacheMessage.PROTOCOL, others.loop(), (_, _) -> {});
       for (int call = 1; call <= 300; call++) {
         link.send(call, new Request.Read(0, false, false, false, asks, 1000, 1));
       }
