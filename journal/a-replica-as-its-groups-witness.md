@@ -20,28 +20,29 @@ When the third node came back with the revocation, Raft overwrote it. That was t
 Leaders already tell followers how far the log is on record. A replica now stores the first such position after each leap of the term, since the leap names the history. That is one small write for each start of the whole group.
 
 1. A replica takes nothing from a leader beyond a later leap until that leader has confirmed the entry. This alone protects its disk.
-2. It reminds each peer whose log or claim is beyond such a leap. A peer that has bypassed the entry makes no claim, and says why. So the group does not resume while this replica answers.
+2. It reminds each peer whose log or claim is beyond such a leap. A peer that has bypassed the entry leaves, and says why. This stops the group.
 3. A replica that has stood still for 30 s, by either clock, applies again. So a group that resumes from a snapshot of its memory leaps as well.
 
 A reminder is a claim of term 0. A node of 0.3.2 takes it as "vote for no log short of this entry", which is true, so no message changes.
 
 We first meant an objection to lapse when its reminders stopped. Then a crash of the one node that remembers would bring the revoked grant back. It now lasts until that node is seen empty, or the objected replica restarts.
 
-## A working group goes on
+The test on real processes then showed that stopping the group is not enough. Hits go on through any outage of storage, so the revoked grant was still read from the cache.
+A node with an objected replica now tells the controllers each second. If a group is silent too, they halt as they do on another cluster's storage, and all leases end.
 
-At first a reminder also stopped a group that was working. Hits go on through any outage of storage, so we halted the controllers too.
-A model that tested this showed the price: one abandoned disk that turned up stopped a sound cluster whole.
+## The price
 
-No rule can tell that from the case above. Both have two replicas and the controllers in a high term, and one replica with acknowledged writes that they lack. Only the names of the histories are exchanged.
-We chose to go on, and deleted the halt. If it is the abandoned history that works, it resumed while nobody who remembered could be reached, and has been serving since. The later writes stay on their disk, whose node fails its health check.
+One abandoned disk that returns to a working group used to catch up, if the clocks were right. Now it stops the group, if the abandoned time had a leap and a write of its own.
+That cannot be avoided. Two replicas in a high term and one with acknowledged writes that they lack is exactly the picture above, with the names of the histories exchanged.
 
-Two costs remain. One abandoned disk used to catch up if the clocks were right. Now an operator must empty it, and until then its group cannot resume without a leader.
+We tried not to pay it. A model that tested this reported the stop as a regression, and b39e752f let a working group go on, with the odd disk kept out and its node unhealthy.
+But the two pictures are the same. So that build also went on serving a revoked grant while a node that knew of the revocation was up and said so, and three tests had to be weakened to pass. We took it back. The stop ends as soon as an operator empties one side, and `relabel` avoids it altogether.
 
 A step of all wall clocks by over 30 s now costs storage one resumption without a leader.
 
 ## What no rule can do
 
-**Nobody who remembers can be reached.** [The earlier entry](a-log-knows-its-ancestry.md#what-no-rule-can-see) has the proof. The abandoned history is then served, and takes writes.
+**Nobody who remembers can be reached.** [The earlier entry](a-log-knows-its-ancestry.md#what-no-rule-can-see) has the proof. Until the third node is back, the abandoned history is served, and takes writes.
 
 **Two histories in one term, with no clock that went on.** We wanted a hash chain for this, and it is not enough.
 Take a leader that has cut n entries from its log, and a replica on an old copy of its folder that ends at entry k. The copy must catch up if its entries are the leader's, and must stop the group if entry k is another.

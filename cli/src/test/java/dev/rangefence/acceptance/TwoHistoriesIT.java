@@ -39,7 +39,7 @@ class TwoHistoriesIT {
   }
 
   @Test
-  void aNodeThatRemembersARevocationKeepsItAndLetsNoOtherHistoryResume() throws IOException {
+  void aNodeThatRemembersARevocationStopsTheAbandonedHistory() throws IOException {
     cli.ok("put", KEY, "granted");
     Map<LocalNode, DiskImage> abandoned = stopAndCopy();
     cluster.up();
@@ -55,13 +55,6 @@ class TwoHistoriesIT {
     assertThat(cli.ok("get", KEY, "--timeout", "60s").out()).isEqualTo("granted");
 
     keeper.start();
-    Eventually.passes(() ->
-        assertThat(keeper.problems()).anyMatch(problem -> problem.contains("only storage-3 has")));
-    cli.ok("put", "other", "x", "--timeout", "30s");
-
-    List<LocalNode> others = cluster.nodes().stream().filter(it -> !it.equals(keeper)).toList();
-    others.forEach(LocalNode::kill);
-    others.forEach(LocalNode::start);
     for (String name : List.of("storage-1", "storage-2")) {
       Eventually.passes(() ->
           assertThat(cluster.node(name).problems())

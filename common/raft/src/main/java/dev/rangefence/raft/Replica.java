@@ -67,9 +67,12 @@ public interface Replica<C, R> {
 
   /**
    * Says that the entry at {@code position} is on every voter or with the witnesses, so that the
-   * group can never rightly give it up. This replica then follows no leader that has. Any thread.
+   * group can never rightly give it up. This replica then stops a group that has. Any thread.
    */
   void noteAcknowledged(LogPosition position);
+
+  /** Whether a peer has stopped this replica in that way. Any thread may ask. */
+  boolean isDisputed();
 
   /** The members as far as this replica knows, a change in progress included. Any thread. */
   Membership membership();

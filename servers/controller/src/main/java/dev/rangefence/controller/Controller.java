@@ -340,6 +340,9 @@ public final class Controller {
       return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
     } else if (request instanceof AdminMessage.Create word && halt == null) {
       return completedFuture(create(word, leading));
+    } else if (request instanceof AdminMessage.Dispute) {
+      leading.noteDispute();
+      return completedFuture(new AdminMessage.Done());
     } else if (request instanceof AdminMessage.ListExpired) {
       return completedFuture(new AdminMessage.Expired(expired.list(machine.state())));
     } else if (request instanceof SetController change) {

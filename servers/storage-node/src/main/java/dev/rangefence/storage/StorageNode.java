@@ -1,7 +1,6 @@
 package dev.rangefence.storage;
 
 import dev.rangefence.control.admin.AdminClient;
-import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterTracker;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -20,11 +19,13 @@ import dev.rangefence.storage.engine.RocksLibrary;
 import dev.rangefence.storage.group.GroupContext;
 import dev.rangefence.store.replicated.Lane;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 
 /** A {@link StorageServer} on a real machine: JRaft, RocksDB and threads. */
 public final class StorageNode implements RunningNode {
@@ -33,6 +34,8 @@ public final class StorageNode implements RunningNode {
 
   /** Enough to keep a solid-state disk's queue full. */
   private static final int READER_THREADS = 16;
+
+  private static final Duration DISPUTE_PAUSE = Duration.ofSeconds(1);
 
   private final RocksEngines engines;
   private final ExecutorService readers;
@@ -69,7 +72,7 @@ public final class StorageNode implements RunningNode {
                 host.network(),
                 engines,
                 workers,
-                () -> takeFloor(host.network(), first),
+                () -> askControllers(host.network(), first, AdminClient::takeFloor),
                 settings.splitBytes(),
                 settings.faultTesting(),
                 host.zone()),
@@ -81,6 +84,13 @@ public final class StorageNode implements RunningNode {
     controllerLog =
         new ControllerLogWitness(
             settings.folder(), host.network(), first, workers, server::controllers);
+    first.every(
+        DISPUTE_PAUSE,
+        () -> {
+          if (server.isDisputed()) {
+            askControllers(host.network(), first, it -> it.withTimeout(DISPUTE_PAUSE).dispute());
+          }
+        });
     tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
     host.addHealthCheck("cluster", () -> tracker.trouble().or(tracker::vacancy));
     host.addHealthCheck("replicas", server::trouble);
@@ -96,10 +106,11 @@ public final class StorageNode implements RunningNode {
   }
 
   /** Asks the controllers of the moment, since all that this node started with may be gone. */
-  private CompletableFuture<Token> takeFloor(Network network, Loop loop) {
+  private <T> CompletableFuture<T> askControllers(
+      Network network, Loop loop, Function<AdminClient, CompletableFuture<T>> call) {
     return CompletableFuture.supplyAsync(
             () -> new AdminClient(network, loop, server.controllers()), loop)
-        .thenCompose(admin -> admin.takeFloor().whenComplete((_, _) -> admin.close()));
+        .thenCompose(admin -> call.apply(admin).whenComplete((_, _) -> admin.close()));
   }
 
   /** Only leaderships are handed over: a node that is stopped is expected back with its data. */

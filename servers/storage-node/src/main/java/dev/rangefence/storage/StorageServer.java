@@ -114,6 +114,11 @@ public final class StorageServer {
         .or(() -> groups.all().stream().flatMap(group -> group.trouble().stream()).findFirst());
   }
 
+  /** Whether a replica here has stopped between two histories (G9). */
+  boolean isDisputed() {
+    return groups.all().stream().anyMatch(Group::isDisputed);
+  }
+
   /** Says so if this node cannot report what it has seen of the groups (G11). */
   public Optional<String> witnessTrouble() {
     return witnessReporter.trouble();

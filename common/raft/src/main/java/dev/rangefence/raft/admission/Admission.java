@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *       gone on without it, perhaps with its twin or under older voters, and it must not carry an
  *       outdated history into a term that the witnesses accept;
  *   <li>its snapshot has entries that such a majority gave up;
- *   <li>its leader, or its own claim, has bypassed an acknowledged entry ({@link Reminders});
+ *   <li>a peer shows it an acknowledged entry that its log has bypassed ({@link Reminders});
  *   <li>it has been through a {@link Standstill}. If all have, they must leap to a new term, since
  *       an abandoned history may have gone on in the old one;
  *   <li>nobody leads it to the floor, which may be the uncommitted tail of a voter that has died.
@@ -85,8 +85,10 @@ public final class Admission {
   public CompletableFuture<Optional<Report>> answer(Inquiry inquiry) {
     if (inquiry.purpose() instanceof Claim claim && roster.isKin(inquiry.lineage())) {
       if (claim.term() == Claim.NO_TERM) {
+        boolean confirmed = reminders.hear(inquiry.from().name(), claim.floor());
+        tick();
         return CompletableFuture.completedFuture(
-            answerReminder(inquiry.from().name(), claim.floor()));
+            confirmed ? Optional.of(responder.report(null)) : Optional.empty());
       }
       reminders.remindIfBeyond(inquiry.from(), claim.term());
     }
@@ -110,6 +112,11 @@ public final class Admission {
   /** Whether the replica may vote for itself. Any thread may ask. */
   public boolean mayStand() {
     return atFloor;
+  }
+
+  /** Whether a peer has an acknowledged entry that this log has bypassed. Any thread may ask. */
+  public boolean isDisputed() {
+    return reminders.objection().isPresent();
   }
 
   /** Call it with the term of each Raft message, before asking what the replica may do. */
@@ -148,9 +155,6 @@ public final class Admission {
     floor = newFloor;
     trustedTerm = term;
     ledNanos = loop.clock().nanos();
-    if (!hasJustClaimed()) {
-      reminders.forgetObjections();
-    }
     tick();
   }
 
@@ -160,29 +164,6 @@ public final class Admission {
       atFloor = false;
       admit(floor.max(claimedFloor), Math.max(trustedTerm, term));
     }
-  }
-
-  private Optional<Report> answerReminder(String peer, LogPosition entry) {
-    LogPosition last = replica.state().last();
-    if (!last.reaches(entry)) {
-      return Optional.empty();
-    } else if (!replica.ancestry().bypasses(entry)) {
-      return Optional.of(responder.report(null));
-    } else if (floor == null || hasJustClaimed()) {
-      reminders.noteObjection(peer, entry);
-      tick();
-    }
-    return Optional.of(responder.report(last));
-  }
-
-  /** Whether it got in by a claim of its own, and no election has followed. */
-  private boolean hasJustClaimed() {
-    return trustedTerm == roster.ownNumber();
-  }
-
-  private boolean mustStayOut() {
-    return reminders.refusal().isPresent()
-        || (hasJustClaimed() && reminders.objection().isPresent());
   }
 
   private void leaveAfterStandstill() {
@@ -199,7 +180,7 @@ public final class Admission {
     if (floor == null) {
       return;
     }
-    if (roster.isSuperseded() || mustStayOut()) {
+    if (roster.isSuperseded() || isDisputed()) {
       leave(replica.state().term() + 1, false);
     } else if (!atFloor) {
       approach(floor, replica.state());

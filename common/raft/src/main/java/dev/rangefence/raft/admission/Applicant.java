@@ -117,9 +117,9 @@ final class Applicant {
         inquirer.askAll(roster.addressesToAsk(), new Look(), it -> rollOf(it).isComplete()),
         reports -> {
           reports.forEach(reminders::see);
-          Optional<String> refusal = reminders.refusal();
-          if (refusal.isPresent()) {
-            retry(refusal.get(), LONG_PAUSE);
+          Optional<String> objection = reminders.objection();
+          if (objection.isPresent()) {
+            retry(objection.get(), LONG_PAUSE);
             return;
           }
           RollCall roll = rollOf(reports);
@@ -250,10 +250,7 @@ final class Applicant {
     // Only the witnesses know which of two histories is the cluster's, so they must be awaited.
     boolean diverged = roll.hasDivergedFrom(replica.ancestry());
     Occasion occasion = roll.occasion().map(it -> diverged ? Occasion.UNVOUCHED : it).orElse(null);
-    Optional<String> objection = reminders.objection();
-    if (objection.isPresent()) {
-      retry(objection.get(), LONG_PAUSE);
-    } else if (occasion == null && diverged) {
+    if (occasion == null && diverged) {
       consult(
           new Question(Occasion.UNVOUCHED, 0),
           roll,

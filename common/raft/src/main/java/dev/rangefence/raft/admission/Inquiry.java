@@ -29,7 +29,7 @@ public record Inquiry(
    * beyond that floor, and have promised to refuse earlier terms.
    *
    * <p>With {@link #NO_TERM} it is one of the {@link Reminders} that {@code floor} was
-   * acknowledged. Only a peer whose log reaches that entry answers it.
+   * acknowledged. Only a peer that has that entry answers it.
    */
   @Tag(3)
   public record Claim(long term, LogPosition floor) implements Purpose {

@@ -65,11 +65,11 @@ final class Obstacles {
         .formatted(acknowledged.index(), acknowledged.term());
   }
 
-  static String twoHistories(String peer, String holder, LogPosition acknowledged) {
+  static String twoHistories(String peer, LogPosition acknowledged) {
     return ("this disk and that of %s are from two histories, since the cluster once went back in"
-            + " time: only %s has entry %d of term %d, which was acknowledged. Choose one,"
-            + " as \"Two histories\" in deployment.md says")
-        .formatted(peer, holder, acknowledged.index(), acknowledged.term());
+            + " time: that one has entry %d of term %d, which was acknowledged, and this one"
+            + " went on without it. Choose one, as \"Two histories\" in deployment.md says")
+        .formatted(peer, acknowledged.index(), acknowledged.term());
   }
 
   static String tooFewVoters(RollCall roll) {

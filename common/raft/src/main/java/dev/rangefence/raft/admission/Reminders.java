@@ -5,8 +5,8 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.Inquiry.Claim;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Makes each replica a witness of its own group, for when the other witnesses are from an abandoned
@@ -15,19 +15,16 @@ import java.util.concurrent.CompletableFuture;
  * <p>A replica keeps a {@linkplain LocalReplica#acknowledged position that was acknowledged}. Only
  * a leap of the term can take a log past that entry without it. So the replica takes nothing from a
  * leader beyond such a leap until that has confirmed the entry, and it reminds every peer whose log
- * is beyond one. A peer that has bypassed the entry then makes no claim, so the group does not
- * resume.
+ * is beyond one. A peer that has bypassed the entry stays out from then on.
  *
- * <p>A group that works already goes on, since one stray disk must not stop it. The replica that it
- * has bypassed keeps its files, and stays out. Either wait ends when the other side has been
- * emptied, or with this run.
+ * <p>Neither side can tell which of the two histories is the later one, so neither gives way. The
+ * objection ends when its replica has been emptied, or with this run.
  */
 final class Reminders {
   private final Roster roster;
   private final LocalReplica replica;
   private final Inquirer inquirer;
-  private final Map<String, LogPosition> objections = new TreeMap<>();
-  private final Map<String, LogPosition> refusals = new TreeMap<>();
+  private final Map<String, LogPosition> objections = new ConcurrentSkipListMap<>();
   private long confirmedTerm;
 
   Reminders(Roster roster, LocalReplica replica, Peers peers) {
@@ -50,7 +47,9 @@ final class Reminders {
                 .thenAccept(answer ->
                     answer
                         .filter(it -> it.name().equals(leader))
-                        .ifPresent(it -> takeAnswer(it, term, entry))));
+                        .map(Report::state)
+                        .filter(it -> it.term() == term && it.last().reaches(entry))
+                        .ifPresent(_ -> confirmedTerm = term)));
     return false;
   }
 
@@ -58,7 +57,6 @@ final class Reminders {
   void see(Report peer) {
     LogPosition last = peer.state().last();
     objections.computeIfPresent(peer.name(), (_, entry) -> last.reaches(entry) ? entry : null);
-    refusals.computeIfPresent(peer.name(), (_, entry) -> last.reaches(entry) ? entry : null);
     remindIfBeyond(peer.from(), last.term());
   }
 
@@ -69,35 +67,22 @@ final class Reminders {
     }
   }
 
-  /** Says that {@code peer} has an acknowledged entry which this replica's log has bypassed. */
-  void noteObjection(String peer, LogPosition entry) {
-    objections.put(peer, entry);
+  /** Takes a reminder, and says whether this replica's log has that entry. */
+  boolean hear(String peer, LogPosition entry) {
+    if (!replica.state().last().reaches(entry)) {
+      return false;
+    } else if (replica.ancestry().bypasses(entry)) {
+      objections.put(peer, entry);
+      return false;
+    }
+    return true;
   }
 
-  void forgetObjections() {
-    objections.clear();
-  }
-
-  /** Why this replica must make no claim, if so. */
+  /** Why this replica must stay out, if it must. */
   Optional<String> objection() {
     return objections.entrySet().stream()
         .findFirst()
-        .map(it -> Obstacles.twoHistories(it.getKey(), it.getKey(), it.getValue()));
-  }
-
-  /** Why this replica must stay out altogether, if so. */
-  Optional<String> refusal() {
-    return refusals.entrySet().stream()
-        .findFirst()
-        .map(it -> Obstacles.twoHistories(it.getKey(), roster.self().name(), it.getValue()));
-  }
-
-  private void takeAnswer(Report leader, long term, LogPosition entry) {
-    if (leader.proof() != null) {
-      refusals.put(leader.name(), entry);
-    } else if (leader.state().term() == term && leader.state().last().reaches(entry)) {
-      confirmedTerm = term;
-    }
+        .map(it -> Obstacles.twoHistories(it.getKey(), it.getValue()));
   }
 
   private CompletableFuture<Optional<Report>> remind(Member peer, LogPosition entry) {

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to an {@link Inquiry}.
  *
  * @param contacts where the sender believes its peers to be, and whether it hears them
- * @param proof an entry that the sender, as leader, created and applied after the inquiry arrived.
- *     For one of the {@link Reminders}, the end of a log that has bypassed its entry
+ * @param proof an entry that the sender, as leader, created and applied after the inquiry arrived
  */
 public record Report(
     Member from,

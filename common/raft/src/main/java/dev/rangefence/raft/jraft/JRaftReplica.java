@@ -96,6 +96,11 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public boolean isDisputed() {
+    return run().filter(run -> run.admission.isDisputed()).isPresent();
+  }
+
+  @Override
   public Membership membership() {
     return run().map(run -> run.changes.membership()).orElse(new Membership(List.of(), List.of()));
   }

@@ -59,7 +59,7 @@ final class TwoHistories extends HandPlayedGroup {
     }
 
     nodes.forEach(node -> node.reachable = true);
-    nodes.stream().filter(it -> it.admission == null || !it.equals(keeper)).forEach(Node::start);
+    nodes.stream().filter(node -> node.admission == null).forEach(Node::start);
     world.runFor(CALM);
     if (write()) {
       assertThat(nodes)

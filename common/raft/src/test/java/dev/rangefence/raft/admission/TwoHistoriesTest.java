@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A replica that remembers the later history keeps it, and lets no other resume (G9). */
+/** A replica that remembers the later history keeps it and stops the group, by each part of G9. */
 public class TwoHistoriesTest {
   private static final int SEEDS = Integer.getInteger("seeds", 40);
 

@@ -149,6 +149,11 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public boolean isDisputed() {
+    return false;
+  }
+
+  @Override
   public Membership membership() {
     return group.membership();
   }

@@ -17,7 +17,7 @@ class RememberingReplicaTest {
   private record Moment(List<Path> disks, Witnesses.Answer witness) {}
 
   @Test
-  void itIsNotOverwrittenAndKeepsTheGroupFromResuming(@TempDir Path root) throws IOException {
+  void itIsNotOverwrittenAndStopsTheGroupUntilItIsEmptied(@TempDir Path root) throws IOException {
     try (TestGroup group = new TestGroup(root)) {
       writeAndTell(group);
       Moment snapshot = stop(group);
@@ -36,11 +36,6 @@ class RememberingReplicaTest {
       group.write(5, 10);
       keeper.startOnTheSamePort();
 
-      group.await("it to stay out", () -> String.valueOf(keeper.trouble()).contains("from two"));
-      group.write(5, 10);
-
-      returning.forEach(TestNode::kill);
-      start(returning);
       group.await(
           "both to stop",
           () ->

@@ -203,6 +203,11 @@ public final class AdminClient implements AutoCloseable {
     return ask(new TakeFloor(), Floor.class).thenApply(Floor::token);
   }
 
+  /** For a storage node to say that one of its groups has stopped between two histories (G9). */
+  public CompletableFuture<Void> dispute() {
+    return order(new AdminMessage.Dispute());
+  }
+
   /** Finds out whether the database lacks acknowledged commits (H3, H6), and changes nothing. */
   public CompletableFuture<Optional<AdminMessage.Loss>> loss() {
     return ask(new AdminMessage.AcceptLoss(0), AdminMessage.class)

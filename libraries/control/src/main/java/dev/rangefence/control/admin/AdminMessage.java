@@ -67,6 +67,10 @@ public sealed interface AdminMessage {
   @Tag(9)
   record TakeFloor() implements AdminMessage {}
 
+  /** A storage group has stopped between two histories, so cached values may be wrong (G9). */
+  @Tag(80)
+  record Dispute() implements AdminMessage {}
+
   @Tag(10)
   record SetController(Address address, boolean member) implements AdminMessage {}
 

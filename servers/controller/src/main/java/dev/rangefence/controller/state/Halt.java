@@ -13,10 +13,12 @@ public enum Halt {
           + " controllers of the cluster still work, wipe this one. Otherwise run 'rangefence"
           + " recover'"),
 
-  /** Storage has another id, or none. */
+  /** Storage has another id, or none, or a group of it has two histories. */
   OTHER_STORAGE(
-      "storage is empty or another cluster's, and not the one that these controllers ran on. Bring"
-          + " that one back, or wipe the controllers' folders to start again with what is there"),
+      "storage is empty or another cluster's, or its disks are from two histories. If a storage"
+          + " node's health names two histories, choose one and leave the controllers alone."
+          + " Otherwise bring back the storage that these controllers ran on,"
+          + " or wipe the controllers' folders to start again with what is there"),
 
   /** As {@link #STATE_OLD}, but a voter that may have the newer state has yet to answer. */
   VOTER_AWAY(

@@ -121,6 +121,7 @@ public final class StorageWitness {
   private boolean recoveryWanted;
   private boolean vouched;
   private boolean looking;
+  private boolean disputed;
   private boolean sawAll;
   private final long ledSinceNanos;
 
@@ -188,6 +189,14 @@ public final class StorageWitness {
   /** Has the next look found a cluster, if it still finds none. */
   public void create(AdminMessage.Create request) {
     word = request;
+  }
+
+  /**
+   * Says that a replica is out between two histories (G9). If its group has stopped, the next look
+   * halts the controllers, since hits would go on showing a history that may be the abandoned one.
+   */
+  public void noteDispute() {
+    disputed = failedLooks > 0 || !sawAll;
   }
 
   /** Starts a recovery unless one is under way, and says how far it has got. */
@@ -365,7 +374,9 @@ public final class StorageWitness {
   }
 
   private CompletableFuture<Void> examine(ClusterId ours, StorageSurvey.Finding found) {
-    return ours.equals(found.cluster())
+    boolean trusted = ours.equals(found.cluster()) && !disputed;
+    disputed = false;
+    return trusted
         ? TokenSearch.run(store, state, vouched).thenComposeAsync(this::judge, leaderTerm::soon)
         : halt(Halt.OTHER_STORAGE);
   }

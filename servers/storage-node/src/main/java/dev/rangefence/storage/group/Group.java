@@ -247,6 +247,10 @@ public final class Group {
         replica().leading() ? leaderReport : null);
   }
 
+  public boolean isDisputed() {
+    return replica().isDisputed();
+  }
+
   public Optional<String> trouble() {
     return Optional.ofNullable(replica().status().trouble())
         .or(() -> Optional.ofNullable(leading).flatMap(now -> now.term().trouble()))
