@@ -70,6 +70,11 @@ final class WriteWindowTest {
   }
 
   @Test
+  void fastStorageThatIsFarAwayGetsAllTheWritesThatItCanCommit() {
+    assertThat(flood(ahead -> MILLISECOND * Math.max(50, ahead / 40))).isBetween(2000, 4000);
+  }
+
+  @Test
   void aDiskThatHasBecomeSlowIsNotTakenForAQueue() {
     window.ended(window.send(COST, 0), MILLISECOND, true);
 
