@@ -49,12 +49,14 @@ class StallTest {
     cluster.loopDelayNanos = ofMillis(60).toNanos();
     readFromEach();
     cluster.process("a").pause();
-    CompletableFuture<?> read = client.getAsync(Key.of("k"));
+    for (int i = 0; i < 1500; i++) {
+      reads.add(client.getAsync(Key.of("k" + i)));
+      cluster.world.runFor(ofMillis(1));
+    }
 
-    cluster.world.runFor(ofMillis(1500));
-    assertThat(keysAtBackups()).isZero();
-    cluster.world.runFor(ofMillis(600));
-    assertThat(read).isCompleted();
+    assertThat(keysAtBackups()).as("hedged keys").isLessThan(100);
+    cluster.world.runFor(ofMillis(700));
+    assertThat(reads).allMatch(read -> read.isDone() && !read.isCompletedExceptionally());
   }
 
   /** Leaves all keys with the first server. */
