@@ -70,9 +70,9 @@ The simulation then gave the rest, with nine servers and one seed:
 | Halved for each 12 ms. Cuts and gains in proportion had never made servers' shares equal | 1,085 |
 | The same on [fair simulated links](what-a-backup-read-costs.md#what-failed) | 349 |
 | For each 10 ms, and a writer may exceed the window by as many times as it is lighter than the heaviest that waits | 168 |
-| Room for 32 writes until one has waited in vain, as shipped | 293, and 127 with three servers |
+| Room for 32 writes until one has waited in vain | 293, and 127 with three servers |
 
-The last step costs the target with nine servers, and we kept it all the same. A delay need not be the writes' doing.
+The last step cost the target with nine servers, and we kept it all the same. A delay need not be the writes' doing.
 On PostgreSQL, a flood of large misses filled the link that commits share, and 32 KiB held two writes of 20 KB. That, and not the first window of reads as we had guessed, was why a light writer waited 5 s.
 Counting large reads for more, alone, left its p99 at 4.8 s. With room for 32 writes it was 0.68 s, and none was refused.
 For the same reason, a delay that lasts for 2 s at the smallest window becomes the base.
@@ -81,3 +81,8 @@ For the same reason, a delay that lasts for 2 s at the smallest window becomes t
 A burst does not count, since its line only shrinks.
 
 **`SendWindow` stays.** `WriteGate` bounds a server's memory, and `WriteWindow` storage's queue. But a write in doubt leaves that window while its bytes are still in a connection's buffers. Each simpler rule for those that we sketched was as long as the class.
+
+**A gentler tail.** With 10 ms all the way down, starved storage on a busy machine committed only about 1,900 writes a second after a flood, of 2,500 that were offered, and refusals went on. Its delay was its own, and had closed the windows.
+Below 32 KiB the window now halves for each 50 ms. The delay counts from 1.5 times the base, since with twice the base `OverloadTest` lost 6 of 100 light writes. The simulated p99 is then 237 ms with nine servers, and 109 ms with three.
+Those figures depend on the fair links. [Real processes](what-a-backup-read-costs.md#the-targets) miss the 250 ms, and two of three later runs committed less than the old rule did, so the window may cost more than the table above suggests.
+On the busy machine, one pair of runs from before this tail had 4,719 commits a second and 1,851 ms with the old rule, and 5,013 and 578 ms with the new.
