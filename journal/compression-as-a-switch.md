@@ -50,6 +50,8 @@ Work moves from the servers to the client, whose one lock decides the tail. In s
 The benchmark reads values in a callback, so the ones that travelled are still expanded under the lock. A blocking caller expands them itself.
 We also built a form in which the receiving thread expands each value once it has left the lock. It was never timed, so it is not shipped.
 
+Storage's rows and a backup held 30% of the written bytes. Just after an import, storage's folders had 70% for each copy, logs and spare room included. We did not measure those folders without compression.
+
 We did not repeat the earlier build's runs on limited links, where it gave 3.7 times the rate for the same 29% of the bytes. Nor did we time values that do not compress with the switch on.
 
 ## What went wrong
