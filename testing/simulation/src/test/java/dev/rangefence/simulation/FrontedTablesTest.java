@@ -3,6 +3,7 @@ package dev.rangefence.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.mutation.Mutant;
+import java.io.IOException;
 import java.lang.classfile.CodeBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,27 @@ class FrontedTablesTest {
   @Test
   void aReadLeaseOutlivesItsGeneration() {
     assertCaught("cache.front.GenerationLease", "recallAll", CodeBuilder::return_);
+  }
+
+  @Test
+  void aHandOverDoesNotCountADrop() throws IOException {
+    assertCaughtBy(
+        "moves", new Mutant("cache.keys.FrontedKeys", "tellHandOvers", CodeBuilder::return_));
+  }
+
+  @Test
+  void aWriterSkipsItsDropsWithNoIntentOnAllKeys() throws IOException {
+    assertCaughtBy(
+        "rounds", new Mutant("simulation.SimFrontedDatabase", "maySkipDrops", Mutant::returnTrue));
+  }
+
+  private static void assertCaughtBy(String story, Mutant mutant) throws IOException {
+    int caught = 0;
+    for (long seed = 1; seed <= 6; seed++) {
+      assertThat(FrontedStories.failureOf(story, seed)).as("seed %d, with no bug", seed).isNull();
+      caught += mutant.failureOf(FrontedStories.class, story, seed) == null ? 0 : 1;
+    }
+    assertThat(caught).as("seeds with a stale read").isPositive();
   }
 
   private static void assertCaught(String type, String method, Consumer<CodeBuilder> body) {
