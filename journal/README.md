@@ -56,7 +56,6 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Lease a key only where that saves messages](leases-that-save-messages.md) | Shipped |
 | [Read leases on quiet links](leases-on-quiet-links.md) | Shipped |
 | [The tail of many light clients](many-light-clients.md) | Shipped |
-| [A stall that lasts](a-stall-that-lasts.md) | Shipped |
 | [One fetch for a crowd](one-fetch-for-a-crowd.md) | Shipped |
 | [Keeping decoded values](keeping-decoded-values.md) | Shipped |
 
@@ -92,7 +91,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Memory that holds data](memory-that-holds-data.md) | Not shipped |
 | [Memory for replies](memory-for-replies.md) | Shipped |
 | [Bounding unfinished frames](unfinished-frames.md) | Shipped |
-| [Compressing values](compressing-values.md) | Not shipped |
+| [Compressing values](compressing-values.md) | Outdated |
 | [Values are compressed by default](compressed-by-default.md) | Not shipped |
 | [Compression ships as a switch](compression-as-a-switch.md) | Shipped |
 
@@ -115,6 +114,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [One queue for each storage group](one-queue-for-each-storage-group.md) | Not shipped |
 | [Retries on a beat](retries-on-a-beat.md) | Not shipped |
 | [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
+| [A stall that lasts](a-stall-that-lasts.md) | Shipped |
 
 ## Ownership and moves
 
@@ -260,10 +260,10 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Users and keys that were written by hand](hand-written-security-files.md) | Shipped |
 | [A withdrawn prefix ends all that a link holds](what-a-prefix-covers.md) | Shipped |
 | [Working with one release back, and refusing what is older](one-release-back.md) | Shipped |
-| [A version for the whole cluster](a-cluster-version.md) | Shipped |
 | [Checking an upgrade](checking-an-upgrade.md) | Shipped |
 | [How long a command takes to start](starting-a-command.md) | Shipped |
 | [Living inside a framework](living-inside-a-framework.md) | Shipped |
+| [A version for the whole cluster](a-cluster-version.md) | Shipped |
 
 ## The code
 
@@ -327,3 +327,7 @@ These designs were built or begun, and left out.
 | Holding the reads of a key that is being written | 5d493c13 | [one-fetch-for-a-crowd](one-fetch-for-a-crowd.md) |
 | A spell of writes in the class archive, never measured | d91d7713 | [warming-up](warming-up.md) |
 | One message for a round of fronted commits | 0dda0bdd | [fronting-tables](fronting-tables.md) |
+| Other forms of the client's lock | 3a29c3e3 | [a-thin-transport](a-thin-transport.md) |
+| Direct writes to the log | 3db8a614 | [what-a-write-costs-beside-the-floor](what-a-write-costs-beside-the-floor.md) |
+| Expanding values outside the lock, never measured | 68df83ca | [compression-as-a-switch](compression-as-a-switch.md) |
+| Keeping links through a stall | cb6b6eb8 | [what-a-backup-read-costs](what-a-backup-read-costs.md) |
