@@ -47,7 +47,8 @@ public final class BundledServer {
     Ownership agent =
         new OwnerAgent(name, address, "", controllers, network, server, loop, stores.open(loop));
     CacheSettings settings = CacheSettings.defaults().withLoops(1).withMemoryBytes(memoryBytes);
-    List<Loop> loops = List.of(cacheLoops.next());
+    // Not the next in turn: binding takes a turn too, so every second loop would stay idle.
+    List<Loop> loops = List.of(cacheLoops.list().get(port % cacheLoops.list().size()));
     Cache.start(settings, agent, stores, loops, network, server, new CompositeMeterRegistry());
     return agent;
   }
