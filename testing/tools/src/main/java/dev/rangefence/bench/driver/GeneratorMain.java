@@ -110,10 +110,7 @@ public final class GeneratorMain {
         yield new LinkedDriver(linked, traffic);
       }
       case JEDIS -> calledAs(setup, new JedisDriver(setup.endpoint(), traffic, 0));
-      case GATEWAY -> {
-        JedisDriver jedis = new JedisDriver(setup.endpoint(), traffic, 0);
-        yield () -> new GatewayClient(jedis::connect);
-      }
+      case GATEWAY -> new GatewayDriver(new JedisDriver(setup.endpoint(), traffic, 0));
       case JEDIS_TRACKING -> new JedisDriver(setup.endpoint(), traffic, setup.application().room());
       case LETTUCE -> new LettuceDriver(setup.endpoint(), traffic, 0);
       case LETTUCE_TRACKING ->
