@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rehearsal {
   /** More gained nothing. See journal/warming-a-client-up.md. */
-  private static final int CALLS = 6000;
+  private static final int CALLS = Integer.getInteger("cold", 6000);
 
   /** So few that a server's other clients never wait long behind them. */
   private static final int MAX_OPEN_CALLS = 8;

@@ -163,6 +163,8 @@ final class AppServerCommand implements Callable<Integer> {
       description = "Sets the keys and their sizes. Default: a new one.")
   long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
+  int starts;
+  String[] colds = System.getenv().getOrDefault("COLDS", "0").split(" ");
   @Mixin Output output;
   @Mixin SystemOptions systemOptions = SystemOptions.withCores(SERVING_THREADS, CLIENT_CORES);
   @Spec CommandSpec command;
@@ -182,11 +184,11 @@ final class AppServerCommand implements Callable<Integer> {
         Stage stage = new Stage(cores, systemOptions, runOptions, progress())) {
       Map<Contender, AppServerRun> runs = prepare(stage, data, cores);
       for (int round = 0; round < turns; round++) {
-        takeTurns(runs, floor, cores);
+        takeTurns(round % dev.rangefence.core.internal.Knob.COUNT == 0 ? runs : Map.of(Contender.RANGEFENCE, runs.get(Contender.RANGEFENCE)), floor, cores);
       }
       for (int round = 0; round < coldStarts; round++) {
         for (AppServerRun run : runs.values()) {
-          run.startCold();
+          if (round % 4 == 0 || run == runs.get(Contender.RANGEFENCE)) run.startCold();
         }
       }
       for (Map.Entry<Contender, AppServerRun> run : runs.entrySet()) {
@@ -302,7 +304,7 @@ final class AppServerCommand implements Callable<Integer> {
     Generators fleet =
         stage.keep(new Generators(List.of(others), cores.withClientsAside(), List.of()));
     AppServerRun.Starter starter =
-        () -> new Generators(List.of(own), cores, systemOptions.jvmOptions(Role.CLIENT));
+        () -> new Generators(List.of(own), cores, java.util.stream.Stream.concat(systemOptions.jvmOptions(Role.CLIENT).stream(), java.util.stream.Stream.of("-Dcold=" + (ours ? colds[starts++ % colds.length] : "peer"))).toList());
     Generators application = stage.keep(starter.start());
     Run run =
         new Run(

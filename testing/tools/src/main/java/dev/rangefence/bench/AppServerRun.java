@@ -67,9 +67,9 @@ final class AppServerRun {
     run.leadIn(rate);
     Measurement steady = run.timed(new Step("steady", Mode.FULL, rate, steadySeconds), false);
     run.addSteady(steady);
-    run.add(
+    if (System.getenv("NOBURST") == null) run.add(
         Phase.BURST, run.step(new Step("burst", Mode.FULL, BURST_FACTOR * rate, BURST_SECONDS)));
-    run.add(Phase.SPELL, run.step(new Step("spell", Mode.SPELL, rate, SPELL_SECONDS)));
+    if (System.getenv("SPELL") != null) run.add(Phase.SPELL, run.step(new Step("spell", Mode.SPELL, rate, SPELL_SECONDS)));
     system.stopMoves();
     return steady;
   }

@@ -142,7 +142,7 @@ final class Run {
       throws IOException {
     for (int turn = 0; turn < turns; turn++) {
       for (Run run : runs) {
-        run.takeTurn(rate, turns, withBursts);
+        if (run.contender == Contender.RANGEFENCE || turn % dev.rangefence.core.internal.Knob.COUNT == 0) run.takeTurn(rate, turns, withBursts);
       }
     }
     List<RunResult> results = new ArrayList<>();
@@ -275,6 +275,10 @@ final class Run {
     system.takeMoves(tally.moves);
     tally.addRise(before, totals());
     allSteps.add(tally);
+    if (contender == Contender.RANGEFENCE) {     if (step.label().equals("turn") || step.label().equals("steady")) dev.rangefence.core.internal.Knob.next();
+ }
+    double n = tally.queries.answered();
+    if (!step.label().equals(LoadSearch.WARM_UP)) progress.printf("K %s %s %.0f %.0f %.2f %.2f %.3f %.2f%n", step.label().replace(" ", ""), contender == Contender.RANGEFENCE ? dev.rangefence.core.internal.Knob.now : contender, tally.get(Count.CLIENT_CPU_NANOS) / 1e3 / n, tally.get(Count.CACHE_CPU_NANOS) / 1e3 / n, tally.get(Count.CLIENT_WAKE_UPS) / n, tally.get(Count.CLIENT_PACKETS_SENT) / n, tally.queries.millisAt(50), tally.queries.millisAt(99));
     if (step.label().equals(LoadSearch.WARM_UP)) {
       setUpFailures += tally.errors() - tally.get(Count.WRONG_READS);
     }

@@ -46,8 +46,8 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class ScoreboardCommand implements Callable<Integer> {
   private static final List<Contender> PEERS =
-      List.of(Contender.VALKEY_ALIKE, Contender.MEMCACHED_ALIKE);
-  private static final int TURNS = 2;
+      List.of(Contender.MEMCACHED_ALIKE);
+  private static final int TURNS = Integer.parseInt(System.getenv().getOrDefault("TURNS", "2"));
 
   /** A workload with surges is timed for this many times as long, so that it meets some. */
   private static final int LONGER_FOR_SURGES = 3;

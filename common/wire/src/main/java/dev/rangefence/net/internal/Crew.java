@@ -59,7 +59,7 @@ final class Crew {
       return;
     }
     while (true) {
-      for (int spins = 0; spins < SPINS && holder.get() != null; spins++) {
+      for (int spins = 0; spins < dev.rangefence.core.internal.Knob.spins && holder.get() != null; spins++) {
         Thread.onSpinWait();
       }
       synchronized (lock) {

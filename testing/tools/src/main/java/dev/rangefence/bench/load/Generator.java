@@ -84,6 +84,7 @@ public final class Generator implements AutoCloseable {
 
   /** Calls {@code ready} once its clients are, and begins the step when that returns. */
   public Measurement run(Step step, Runnable ready) throws InterruptedException {
+    if (step.label().equals("turn") || step.label().equals("steady")) dev.rangefence.core.internal.Knob.next();
     double offered = step.queriesPerSecond() * clients.share();
     Seconds bySecond = new Seconds(step.fromSecond());
     Predicate<Read> watched = watched(step);
@@ -131,6 +132,7 @@ public final class Generator implements AutoCloseable {
         .filter(Objects::nonNull)
         .findFirst()
         .ifPresent(progress);
+    if (step.label().equals("cold start") && tally.queries.answered() > 0) progress.accept("COLD " + System.getProperty("cold") + " ready " + tally.get(Count.CONNECT_NANOS) / 1000000 + " p50 " + (int) tally.queries.millisAt(50) + " p99 " + (int) tally.queries.millisAt(99) + " " + Arrays.toString(dev.rangefence.core.internal.Knob.WORST).replace(",", ""));
     queriesSoFar += tally.queries.answered() / clients.share();
     return new Measurement(offered, seconds, complete, tally);
   }
