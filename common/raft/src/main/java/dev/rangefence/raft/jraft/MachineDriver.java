@@ -47,7 +47,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   private static final int ENTRY_OVERHEAD_BYTES = 4096;
 
   /** Nobody waits for a follower's machine, so it lets entries gather and applies them together. */
-  private static final long FOLLOWER_REST_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long FOLLOWER_REST_NANOS = Duration.ofMillis(Integer.getInteger("rest",10)).toNanos();
 
   private interface Step {
     void run() throws IOException;

@@ -28,7 +28,7 @@ final class Segment implements Closeable {
   /**
    * Small, as Linux caches a file in pieces as large as its writes, and a sync walks a whole one.
    */
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(32 << 10).asReadOnlyBuffer();
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(Integer.getInteger("zeros",32) << 10).asReadOnlyBuffer();
 
   /** Zeros are synced in steps, so that no commit waits behind one large flush. */
   private static final int ZEROS_PER_SYNC = 1 << 20;
@@ -39,7 +39,7 @@ final class Segment implements Closeable {
   final long number;
   private final Framing framing;
   private final FileChannel channel;
-  private int end;
+  private int end; DurableWriter w; static final boolean D=Boolean.getBoolean("direct");
 
   /** Opens the file, or creates it. */
   Segment(Path path) throws IOException {
@@ -87,6 +87,7 @@ final class Segment implements Closeable {
   /** Writes and syncs {@code batch}. */
   void append(List<LogRecord> batch) throws IOException {
     int size = Framing.sizeOf(batch);
+    if (D) { if (w==null) w=new DurableWriter(path); w.write(end,size,b->framing.write(batch,b,ZEROS)); end+=size; return; }
     ByteBuf memory = ByteBufAllocator.DEFAULT.directBuffer(size);
     try {
       ByteBuffer bytes = memory.nioBuffer(0, size).slice();
@@ -141,7 +142,7 @@ final class Segment implements Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    channel.close(); if (w!=null) w.close();
   }
 
   /** Fewer than {@code size} if the file ends first. */

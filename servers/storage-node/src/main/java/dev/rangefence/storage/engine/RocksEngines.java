@@ -86,7 +86,7 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             .setMemtablePrefixBloomSizeRatio(0.02)
             // The log shares the disk, and its syncs must not queue behind a whole file.
             .setListeners(List.of(pace))
-            .setBytesPerSync(256 << 10)
+            .setBytesPerSync(Integer.getInteger("bps",256) << 10).setUseDirectIoForFlushAndCompaction(Boolean.getBoolean("rdirect")).setWritableFileMaxBufferSize(Integer.getInteger("wbuf",1024) << 10).setAllowConcurrentMemtableWrite(!Boolean.getBoolean("single"))
             .setStrictBytesPerSync(true)
             // Every snapshot copies the manifest, which by default grows to 1 GiB. With this it is
             // rewritten at six times its least size.

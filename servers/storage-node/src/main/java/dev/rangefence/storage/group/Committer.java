@@ -42,7 +42,7 @@ final class Committer {
   private static final int MAX_QUEUED_INSTALLS = 65_536;
   private static final int INSTALLS_PER_ENTRY = 2048;
   private static final int MAX_ENTRIES_IN_FLIGHT = 64;
-  private static final int MAX_SMALL_ENTRIES_IN_FLIGHT = 3;
+  private static final int MAX_SMALL_ENTRIES_IN_FLIGHT = Integer.getInteger("fl",3);
 
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 

@@ -21,7 +21,7 @@ final class RecordNews {
   private final Caller<TransferMessage> caller;
   private final String self;
   private final Set<Address> beingTold = new HashSet<>();
-  private long toldNanos;
+  private long toldNanos; static final int P=Integer.getInteger("news",0);
 
   RecordNews(LeaderTerm term, Caller<TransferMessage> caller, String self) {
     this.term = term;
@@ -54,11 +54,11 @@ final class RecordNews {
             term.unrecorded().hear(known, term.position());
             term.heldReplies.release();
           }
-          if (reply == null || term.isOver() || told.equals(term.recorded())) {
+          Runnable r = () -> { if (reply == null || term.isOver() || told.equals(term.recorded())) {
             beingTold.remove(follower);
           } else {
             tell(follower);
-          }
+          }}; if (P==0) r.run(); else term.loop.schedule(Duration.ofMillis(P), r);
         });
   }
 }
