@@ -48,6 +48,13 @@ public interface Loop extends Executor {
     return false;
   }
 
+  /**
+   * If the loop is a lock, runs {@code chore} on this thread once it has left the lock. It is only
+   * for work that whoever needs it first would do anyway, so it may also never run. Call it on the
+   * loop.
+   */
+  default void prepareOutside(Runnable chore) {}
+
   /** Runs {@code task} once, no sooner than {@code delayNanos} from now. */
   Timer schedule(long delayNanos, Runnable task);
 

@@ -1,6 +1,8 @@
 package dev.rangefence.net.internal;
 
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -31,6 +33,9 @@ final class Crew {
   private final boolean driven;
   private boolean workQueued;
 
+  /** What the lock's holder will do once it has left. */
+  private List<Runnable> chores = List.of();
+
   /** Whoever runs inside holds the monitor too. A visitor claims this first, and others second. */
   private final AtomicReference<@Nullable Thread> holder = new AtomicReference<>();
 
@@ -53,11 +58,30 @@ final class Crew {
   }
 
   /** Runs protocol code. Only the crew's own threads may call this. */
+  @SuppressWarnings("PMD.EmptyCatchBlock")
   void runInside(Runnable task) {
     if (spares == null || isInside(Thread.currentThread())) {
       task.run();
       return;
     }
+    List<Runnable> left = runLocked(task);
+    try {
+      left.forEach(Runnable::run);
+    } catch (RuntimeException | OutOfMemoryError again) {
+      // Whoever needs a chore's result meets the same failure.
+    }
+  }
+
+  /** Inside the loop. A visitor has other things to do. */
+  void addChore(Runnable chore) {
+    if (spares != null && !visit.isCallers()) {
+      chores = chores.isEmpty() ? new ArrayList<>() : chores;
+      chores.add(chore);
+    }
+  }
+
+  /** Returns the task's chores. */
+  private List<Runnable> runLocked(Runnable task) {
     while (true) {
       for (int spins = 0; spins < SPINS && holder.get() != null; spins++) {
         Thread.onSpinWait();
@@ -66,8 +90,9 @@ final class Crew {
         if (holder.compareAndSet(null, Thread.currentThread())) {
           try {
             task.run();
-            return;
+            return chores;
           } finally {
+            chores = List.of();
             holder.set(null);
           }
         }

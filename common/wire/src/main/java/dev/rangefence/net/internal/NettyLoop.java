@@ -115,6 +115,11 @@ public final class NettyLoop implements Loop {
   }
 
   @Override
+  public void prepareOutside(Runnable chore) {
+    crew.addChore(chore);
+  }
+
+  @Override
   public boolean tryVisit(BooleanSupplier task) {
     return crew.hasSpares()
         && runsByItself()

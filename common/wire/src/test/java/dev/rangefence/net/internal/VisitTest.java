@@ -18,9 +18,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,6 +76,16 @@ class VisitTest {
     visit(() -> links.forEach(link -> link.send(NOTE)));
 
     assertThat(arrived.tryAcquire(5, PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void aChoreRunsOutsideTheLock()
+      throws InterruptedException, ExecutionException, TimeoutException {
+    CompletableFuture<Boolean> inside = new CompletableFuture<>();
+
+    loop.execute(() -> loop.prepareOutside(() -> inside.complete(loop.inLoop())));
+
+    assertThat(inside.get(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isFalse();
   }
 
   @Test

@@ -7,8 +7,12 @@ import dev.rangefence.client.copies.Lookups;
 import dev.rangefence.client.links.Call;
 import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Failure;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Raw;
+import dev.rangefence.protocol.Request;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -302,7 +306,10 @@ public final class Query<T> extends AdmittedRead<T> {
   void outliveFrame(int slot) {
     if (!done() && set.holdsValues() && set.isAnswered(slot)) {
       try {
-        set.keep(slot);
+        Bytes kept = set.keep(slot);
+        if (Compression.isCompressed(kept) && kept.length() < Request.Read.LARGE_BYTES) {
+          reads.loop().prepareOutside(() -> Raw.array(kept)); // While the other keys travel.
+        }
       } catch (OutOfMemoryError full) {
         failBy(full);
       }
