@@ -50,9 +50,14 @@ public final class SimCore {
     spend(messageNanos + byteNanos * bytes + contentNanos.applyAsLong(message));
   }
 
+  /** Whether no work has had a price so far. */
+  boolean isFree() {
+    return spentNanos == 0;
+  }
+
   /** Whether {@code loop} must wait for the core, or leave it to one of {@code all}. */
   boolean isTaken(SimLoop loop, List<SimLoop> all) {
-    return spentNanos > 0
+    return !isFree()
         && (busyNanos() > 0 || all.stream().anyMatch(it -> it.hasWork() && had(it) < had(loop)));
   }
 

@@ -169,9 +169,12 @@ final class SimLink<M> implements Link<M> {
     }
   }
 
+  /** Where turns cost time, a link has one at a time, or the busiest would pass all the others. */
   private void arrive(Runnable event) {
     unread.add(event);
-    loop.execute(this::read);
+    if (unread.size() == 1 || process.core().isFree()) {
+      loop.execute(this::read);
+    }
   }
 
   private void read() {

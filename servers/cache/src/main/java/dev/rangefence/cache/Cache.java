@@ -201,7 +201,7 @@ public final class Cache {
   private final class Changes implements DataPath {
     @Override
     public long shedCount() {
-      return count(Count.SHED);
+      return count(Count.SHED) + shards.loopOverloads();
     }
 
     @Override

@@ -118,6 +118,11 @@ public final class Connection implements Receiver<CacheMessage> {
     return detector.isMute();
   }
 
+  /** Whether it is half way to silence. */
+  public boolean isSuspect() {
+    return detector.isSuspect();
+  }
+
   public boolean isSlow() {
     return detector.slowNanos() > 0;
   }
@@ -282,6 +287,9 @@ public final class Connection implements Receiver<CacheMessage> {
   public void onOpen() {
     state = State.OPEN;
     number = listener.numberOpening();
+    if (problem != null) {
+      window.startSlowly();
+    }
     problem = null;
     detector.restart();
     ping(); // For the time, which a write will need.
@@ -391,6 +399,7 @@ public final class Connection implements Receiver<CacheMessage> {
     detector.onReply();
     if (problem != null) {
       problem = null;
+      window.startSlowly();
       listener.onAvailabilityChanged(this);
     }
     long nowNanos = clock.nanos();

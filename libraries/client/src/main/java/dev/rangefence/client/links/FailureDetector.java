@@ -60,6 +60,10 @@ final class FailureDetector {
     return quietTicks >= (window.isAnswered() ? PROBE_TICKS : silentTicks() - TICKS_FOR_PROBE);
   }
 
+  boolean isSuspect() {
+    return 2L * quietTicks > silentTicks() && !mayBeTransferring();
+  }
+
   boolean isOverdue() {
     return quietTicks >= silentTicks();
   }

@@ -19,10 +19,10 @@ import java.util.Queue;
  * </ul>
  *
  * <p>The keys that wait or are unanswered have a limit too, beyond which the window is
- * <em>full</em> and new reads are held back whole. The limit halves for each 20 ms by which the
- * server says that its loop is behind, or for which several requests have waited here. So all
- * clients get equal shares, and a fleet of any size adds little to the server's queue. A link that
- * is merely slow does not lower it.
+ * <em>full</em> and new reads are held back whole. The limit falls with the square of the time by
+ * which the server says that its loop is behind, or for which several requests have waited here. So
+ * all clients get equal shares. A steeper fall would cut a starved server's requests to a few keys
+ * each, when it can least afford the messages. A link that is merely slow does not lower the limit.
  */
 public final class ReadWindow {
   /**
@@ -50,7 +50,7 @@ public final class ReadWindow {
 
   private static final int MIN_OPEN_KEYS = 8;
   private static final int MAX_OPEN_KEYS = 1 << 16;
-  private static final long HALVING_NANOS = 20_000_000;
+  private static final long FREE_DELAY_NANOS = 12_000_000;
 
   private static final long QUEUE_NANOS = 100_000_000;
 
@@ -148,9 +148,15 @@ public final class ReadWindow {
     delayIs(nanos);
   }
 
+  /** The server is back from an outage, and all of its clients have a backlog. */
+  void startSlowly() {
+    maxOpenKeys = MIN_OPEN_KEYS;
+  }
+
   private void delayIs(long nanos) {
     if (nanos > 0) {
-      double fitting = MAX_OPEN_KEYS * StrictMath.pow(0.5, (double) nanos / HALVING_NANOS);
+      double share = (double) FREE_DELAY_NANOS / nanos;
+      double fitting = MAX_OPEN_KEYS * share * share;
       maxOpenKeys = Math.min(maxOpenKeys, Math.max(MIN_OPEN_KEYS, (int) fitting));
     }
   }

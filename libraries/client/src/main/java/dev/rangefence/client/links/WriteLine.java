@@ -39,6 +39,8 @@ public final class WriteLine {
 
   private static final long IDLE_NANOS = 100_000_000;
 
+  private static final double GROWTH_MEMORY_NANOS = 1e9;
+
   /** One attempt at a write. */
   public abstract static class Attempt extends Call {
     public abstract long weightBytes();
@@ -69,6 +71,12 @@ public final class WriteLine {
   private long answeredNanos;
   private double lastBytesPerNano;
   private long usualNanos;
+
+  /** By how many the writes that had to wait have lately outnumbered those that were accepted. */
+  private double growth;
+
+  private long growthNanos;
+  private boolean lasting;
   private boolean resting;
   private boolean awaitsClock;
 
@@ -146,6 +154,32 @@ public final class WriteLine {
     return backlogBytes > bytesPerNano(nowNanos) * (first.deadlineNanos() - nowNanos);
   }
 
+  /** A write has to wait here for the first time. */
+  public void onHeld() {
+    grow(1);
+  }
+
+  private void grow(int writes) {
+    long nowNanos = loop.clock().nanos();
+    double age = Math.abs((nowNanos - growthNanos) / GROWTH_MEMORY_NANOS);
+    growth = Math.max(0, growth * StrictMath.exp(-age) + writes);
+    growthNanos = nowNanos;
+    lasting &= growth > 0;
+  }
+
+  /** A write has waited in vain. If the line still grows, that was no mere burst. */
+  public void onGivenUp() {
+    lasting = growth > 0;
+  }
+
+  /**
+   * Whether the line should be kept short. A longer one would commit no more, and would take twice
+   * its length to clear once the overload is over.
+   */
+  public boolean isOverloadLasting() {
+    return lasting;
+  }
+
   /** The pace of about the last round trip. An idle link has none, and must earn it again. */
   private double bytesPerNano(long nowNanos) {
     double idleNanos = (double) Math.abs(nowNanos - answeredNanos);
@@ -173,6 +207,9 @@ public final class WriteLine {
   public void accepted(Attempt write, boolean stalled) {
     ended(write);
     rests.reset();
+    if (growth > 0) {
+      grow(-1);
+    }
     lastBytesPerNano = bytesPerNano(write.repliedNanos) + write.pacedBytes() / roundNanos();
     answeredNanos = write.repliedNanos;
     if (!stalled) {

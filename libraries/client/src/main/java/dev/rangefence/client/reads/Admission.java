@@ -87,12 +87,24 @@ final class Admission {
 
   /** Makes a new read's first attempt now or later, or fails the read. */
   void admit(AdmittedRead<?> read, Runnable attempt) {
+    readmit(read, () -> screen(read, attempt));
+  }
+
+  /**
+   * The same for a key that had lost its server. An outage ends for all of its reads at once, and
+   * they would swamp the first server that is back.
+   */
+  void readmit(AdmittedRead<?> read, Runnable attempt) {
+    if (read.ticket != null && read.ticket.isQueued()) {
+      read.ticket.attempts.add(attempt);
+      return;
+    }
     Connection busy = awaitingLinks.isEmpty() ? null : busiestOf(read);
     if (busy == null) {
-      screen(read, attempt);
+      attempt.run();
     } else {
       Ticket ticket = hold(read, new Failure(Reason.OVERLOADED, busy.address() + " is far behind"));
-      ticket.attempts.add(() -> screen(read, attempt));
+      ticket.attempts.add(attempt);
       ticket.await(queueFor(busy));
     }
   }
@@ -329,14 +341,22 @@ final class Admission {
 
     private void withPermit(Runnable attempt) {
       long nowNanos = loop.clock().nanos();
+      boolean queued = isQueued();
       attempts.add(attempt);
+      if (queued) {
+        return;
+      }
       if (permitted) {
         runAttempts();
       } else if (hasFreePermit(nowNanos)) {
         permit(nowNanos);
-      } else if (attempts.size() == 1) {
+      } else {
         await(awaitingPermits);
       }
+    }
+
+    private boolean isQueued() {
+      return !attempts.isEmpty();
     }
 
     private void permit(long nowNanos) {

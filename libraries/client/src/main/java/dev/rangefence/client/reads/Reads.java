@@ -78,6 +78,7 @@ public final class Reads {
   private final PageAsks pageAsks;
   private final SecondReads secondReads;
   private final CopySamples copySamples;
+  private final StrandedKeys stranded;
   private final Map<Connection, KeysCall> toHelpers = new HashMap<>();
   private final LargeValues<Connection, Want> largeValues = new LargeValues<>();
   private final Runnable flush = this::flush;
@@ -107,6 +108,7 @@ public final class Reads {
     this.counters = counters;
     this.pageAsks = pageAsks;
     this.secondReads = new SecondReads(router);
+    this.stranded = new StrandedKeys(router);
     this.copySamples = new CopySamples(loop, router);
   }
 
@@ -182,7 +184,7 @@ public final class Reads {
     }
     Connection backup = router.backup(key);
     if (backup == null) {
-      router.awaitRoute(query, owner, () -> route(query, slot, refusals, false));
+      stranded.add(query, slot, owner, () -> reroute(query, slot, refusals));
     } else if (keysAtBackups >= MAX_KEYS_AT_BACKUPS) {
       holdBack(query, slot, refusals, BACKUPS_FULL);
     } else {
@@ -317,7 +319,13 @@ public final class Reads {
   void lost(Want want, Failure why) {
     if (want.needed()) {
       want.query.obstacle = why;
-      route(want.query, want.slot, want.refusals, false);
+      reroute(want.query, want.slot, want.refusals);
+    }
+  }
+
+  private void reroute(Query<?> query, int slot, int refusals) {
+    if (query.needs(slot)) {
+      admission.readmit(query, () -> route(query, slot, refusals, false));
     }
   }
 

@@ -148,11 +148,19 @@ public final class Router implements ConnectionListener {
     return owner == null ? null : connections.to(owner);
   }
 
-  /** Returns the key's backup (C2), or if that is out too, the server that all clients try next. */
+  /**
+   * Returns the key's backup (C2), or if that is out too, the server that all clients try next.
+   * That one must not be falling silent itself. When all servers stand still, the last that a client
+   * gives up on would otherwise be sent the keys of all the others.
+   */
   public @Nullable Connection backup(Key key) {
     CacheServer backup = map().backupAt(key.position());
     Connection connection = backup == null ? null : connections.usable(backup);
-    return connection != null ? connection : anyFrom(key.position());
+    if (connection != null) {
+      return connection;
+    }
+    Connection next = anyFrom(key.position());
+    return next == null || next.isSuspect() ? null : next;
   }
 
   /** Returns the first server with no problem, counting round from {@code start}. */
@@ -176,10 +184,15 @@ public final class Router implements ConnectionListener {
       operation.fail(whyNoRoute(null));
       maps.search();
     } else {
-      operation.obstacle = whyNoRoute(owner);
-      operation.onOutage();
+      noteNoRoute(operation, owner);
       park(attempt);
     }
+  }
+
+  /** Tells {@code operation} why it has no usable server. */
+  public void noteNoRoute(Operation<?> operation, @Nullable Connection owner) {
+    operation.obstacle = whyNoRoute(owner);
+    operation.onOutage();
   }
 
   /** Makes an attempt again, which a server refused because the map of {@code epoch} was old. */

@@ -66,6 +66,9 @@ public final class PendingWrite<T> extends Operation<T> {
   /** The slowest that a value is taken to travel: 250 KB a second. */
   private static final long NANOS_PER_BYTE = 4000;
 
+  /** In a lasting overload a write waits for a fifth of its time, and for this long at least. */
+  private static final long SHORT_WAIT_NANOS = 2_000_000_000;
+
   private static final long MAX_STORAGE_NANOS = 500_000_000;
 
   /** The owner may have to list a checked prefix from storage, at a tenth of a second a page. */
@@ -263,6 +266,7 @@ public final class PendingWrite<T> extends Operation<T> {
       if (!connection.address().equals(heldAt)) {
         heldAt = connection.address();
         heldSinceNanos = sinceNanos;
+        connection.writes().onHeld();
       }
     }
 
@@ -276,6 +280,9 @@ public final class PendingWrite<T> extends Operation<T> {
       if (leftNanos <= 0) {
         timeOut();
       } else if (connection.address().equals(heldAt) && isTooLate(nowNanos, leftNanos)) {
+        if (nowNanos - heldSinceNanos >= SHORT_WAIT_NANOS) {
+          connection.writes().onGivenUp();
+        }
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
       } else if (connection.equals(keptAt) && leftNanos < neededNanos) {
         fail(Objects.requireNonNull(obstacle));
@@ -285,6 +292,10 @@ public final class PendingWrite<T> extends Operation<T> {
     /** With a surplus behind it, a newer write can use its turn. */
     private boolean isTooLate(long nowNanos, long leftNanos) {
       WriteLine line = connection.writes();
+      long waitedNanos = nowNanos - heldSinceNanos;
+      if (line.isOverloadLasting() && waitedNanos >= Math.max(SHORT_WAIT_NANOS, leftNanos / 4)) {
+        return true;
+      }
       boolean doubtful =
           hasWaitedTooLong(heldSinceNanos, nowNanos)
               || leftNanos < TIMES_THE_USUAL * line.usualNanos();

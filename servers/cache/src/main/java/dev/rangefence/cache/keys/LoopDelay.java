@@ -1,6 +1,7 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.time.Loop;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * How long a message waits for one loop, which is the time of a turn over its links. It is measured
@@ -12,8 +13,11 @@ import dev.rangefence.core.time.Loop;
 public final class LoopDelay {
   private static final long PAUSE_NANOS = 20_000_000;
 
-  /** An answer from storage waits to be read, and then for its own task. */
-  private static final int TURNS_PER_ANSWER = 2;
+  /** A read waits to be sent, and its answer to be read and for its own task. Turns also vary. */
+  private static final int TURNS_PER_ANSWER = 4;
+
+  /** Clients hold reads back at such a delay, which is an overload although nothing is refused. */
+  private static final long OVERLOAD_NANOS = 100_000_000;
 
   private final Loop loop;
   private final Runnable ring = this::ring;
@@ -23,6 +27,7 @@ public final class LoopDelay {
   private long sinceNanos;
 
   private boolean timing;
+  private final AtomicLong overloads = new AtomicLong();
 
   LoopDelay(Loop loop) {
     this.loop = loop;
@@ -48,10 +53,18 @@ public final class LoopDelay {
     return Math.max(0, nowNanos - beganNanos - TURNS_PER_ANSWER * nanos(nowNanos));
   }
 
+  /** How often the loop has been found far behind. From any thread. */
+  long overloads() {
+    return overloads.get();
+  }
+
   private void ring() {
     long nowNanos = loop.clock().nanos();
     delayNanos = nowNanos - sinceNanos < PAUSE_NANOS ? 0 : nowNanos - sinceNanos;
     sinceNanos = nowNanos;
     timing = false;
+    if (delayNanos >= OVERLOAD_NANOS) {
+      overloads.incrementAndGet();
+    }
   }
 }

@@ -7,6 +7,9 @@ import java.time.Duration;
  * delay halves it, from 1,024 reads with no delay to one read at a second. So all servers get equal
  * shares, and a fleet of a thousand times the size adds one second to storage's queue at most.
  *
+ * <p>A read counts as one for each 4 KiB that values have lately had, up to eight. Large values
+ * would otherwise fill a slow link with seconds of replies before the first late one arrives.
+ *
  * <p>It aims at no fixed delay. A slow link, or a machine that is short of CPU, is as slow however
  * few reads it gets, and a limit that fell until the delay did would only leave storage idle.
  *
@@ -27,7 +30,11 @@ final class ReadLimit {
   /** A round takes as long as the queue, so one very late answer must cut the limit by itself. */
   private static final int MAX_EXCESS = 8;
 
+  private static final double BYTES_PER_READ = 4096;
+  private static final int MAX_WEIGHT = 8;
+
   private double limit = FIRST;
+  private double weight = 1;
   private long roundSinceNanos;
   private long quickestNanos = Long.MAX_VALUE;
   private int answers;
@@ -38,13 +45,17 @@ final class ReadLimit {
   }
 
   int reads() {
-    return (int) Math.round(limit);
+    return (int) Math.max(1, Math.round(limit / weight));
+  }
+
+  void found(int valueBytes) {
+    weight += (Math.clamp(valueBytes / BYTES_PER_READ, 1, MAX_WEIGHT) - weight) / 8;
   }
 
   /** Storage has refused a read for overload, which was one of {@code inFlight}. */
   void refused(int inFlight, long sentNanos, long nowNanos) {
     if (sentNanos - roundSinceNanos >= 0) {
-      beginRound(Math.min(limit, Math.max(mostInFlight, inFlight)) / 2, nowNanos);
+      beginRound(Math.min(limit, weight * Math.max(mostInFlight, inFlight)) / 2, nowNanos);
     }
   }
 
@@ -55,7 +66,7 @@ final class ReadLimit {
     if (sentNanos - roundSinceNanos >= 0) {
       quickestNanos = Math.min(quickestNanos, tookNanos);
       answers++;
-      if (answers >= limit / 4) {
+      if (answers >= limit / weight / 4) {
         beginRound(nextLimit(), nowNanos);
       }
     }

@@ -147,7 +147,7 @@ final class ReadQueues {
         Queued sent, long sentNanos, @Nullable Stored stored, @Nullable Throwable failure) {
       Decline why = stored == null ? shard.storageFailed(sent.key().position(), failure) : null;
       boolean refused = why != null && why.isOverload();
-      window.ended(turn, sentNanos, shard.delay().netNanos(sentNanos, nowNanos()), why);
+      window.ended(turn, sentNanos, shard.delay().netNanos(sentNanos, nowNanos()), stored == null ? 0 : stored.valueBytes(), why);
       if (stored != null || refused) {
         windows.noteAnswer();
       }

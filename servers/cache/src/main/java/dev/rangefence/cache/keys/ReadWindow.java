@@ -82,7 +82,10 @@ final class ReadWindow {
   }
 
   /** Takes back the permit of a read that has ended, with a value unless there is a reason why. */
-  synchronized void ended(Turn turn, long sentNanos, long tookNanos, @Nullable Decline why) {
+  synchronized void ended(Turn turn, long sentNanos, long tookNanos, int valueBytes, @Nullable Decline why) {
+    if (why == null) {
+      limit.found(valueBytes);
+    }
     boolean refused = why != null && why.isOverload();
     outage = refused ? null : why;
     if (refused) {

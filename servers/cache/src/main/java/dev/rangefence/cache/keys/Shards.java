@@ -130,6 +130,11 @@ public final class Shards {
     return writeGate;
   }
 
+  /** How often some loop has been found far behind. */
+  public long loopOverloads() {
+    return shards.stream().mapToLong(shard -> shard.delay().overloads()).sum();
+  }
+
   /** Whether some storage group may be overloaded. */
   public boolean mayBeOverloaded() {
     return windows.mayBeOverloaded(shared.clock().nanos()) && waitingReaders.get() > 0;

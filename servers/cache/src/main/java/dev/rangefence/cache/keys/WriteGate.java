@@ -61,6 +61,11 @@ public final class WriteGate {
       offeredNanos = nowNanos;
       return nowNanos + (long) (MEMORY_NANOS * StrictMath.log(offeredBytes));
     }
+
+    /** How many times less a link has offered than another, if its rank is so far ahead. */
+    static double timesLighter(long leadNanos) {
+      return StrictMath.exp(leadNanos / MEMORY_NANOS);
+    }
   }
 
   private final Sender all = new Sender();

@@ -11,6 +11,9 @@ import java.util.TreeSet;
  * window keeps storage's own queue short, since a write can neither pass others there nor be
  * refused for certain. Here the senders take turns. From any thread.
  *
+ * <p>The window halves for each 10 ms by which answers take longer than twice the base delay. So
+ * all servers get equal shares, and a fleet of twice the size adds 10 ms to storage's queue.
+ *
  * <p>A write needs room to begin, and counts only while it is at storage. So one that waits for a
  * hot key, a recall or a move holds up no other, and one that waits here has claimed nothing.
  */
@@ -18,16 +21,19 @@ final class WriteWindow {
   /** What a write counts for beside its bytes. */
   private static final int OVERHEAD_BYTES = 768;
 
-  /** So few writes are not the cause of a queue, however slow storage is. */
-  private static final long MIN_BYTES = 32 << 10;
+  private static final long MIN_BYTES = 2 << 10;
 
-  /** Only a window that is full grows beyond this. */
-  private static final long FIRST_BYTES = 512 << 10;
+  /** Only a window that is full grows beyond this. A flood's onset puts it all in storage's queue. */
+  private static final long FIRST_BYTES = 32 << 10;
 
   private static final long MAX_BYTES = 8 << 20;
+  private static final double HALVING_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** The window shrinks while answers take this much longer than twice the base delay. */
-  private static final long TARGET_NANOS = Duration.ofMillis(60).toNanos();
+  /** A light writer may find the window so many times over its limit, and need not wait. */
+  private static final int MAX_HEADROOM = 8;
+
+  /** The delay follows the limit, so a round that went all the way would overshoot. */
+  private static final double STEP = 0.125;
 
   private static final long MAX_BASE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long IDLE_BYTES = 2 << 10;
@@ -44,7 +50,7 @@ final class WriteWindow {
           ((Comparator<Turn>) (one, other) -> Long.signum(one.rankNanos - other.rankNanos))
               .thenComparingLong(Turn::number));
 
-  private long limitBytes = FIRST_BYTES;
+  private double limitBytes = FIRST_BYTES;
   private long openBytes;
 
   /** What a write takes with no queue. A distant or slow disk is no reason to send fewer. */
@@ -97,12 +103,12 @@ final class WriteWindow {
       commits++;
       baseNanos = Math.min(sent.sample ? MAX_BASE_NANOS : baseNanos, tookNanos);
     }
-    double targetNanos = TARGET_NANOS + 2.0 * baseNanos;
-    if (tookNanos > targetNanos) {
-      long cut = (long) (bytes * Math.min(0.5, 1 - targetNanos / tookNanos));
-      limitBytes = Math.max(MIN_BYTES, Math.min(limitBytes, openBytes) - cut);
-    } else if (full || limitBytes < FIRST_BYTES) {
-      limitBytes = Math.min(MAX_BYTES, limitBytes + (long) (bytes * (1 - tookNanos / targetNanos)));
+    long queuedNanos = Math.max(0, tookNanos - 2 * baseNanos);
+    double fittingBytes = MAX_BYTES * StrictMath.pow(0.5, queuedNanos / HALVING_NANOS);
+    if (fittingBytes < limitBytes || full || limitBytes < FIRST_BYTES) {
+      double perRound = Math.clamp(StrictMath.pow(fittingBytes / limitBytes, STEP), 0.5, 2);
+      double rounds = (double) bytes / openBytes;
+      limitBytes = Math.max(MIN_BYTES, limitBytes * StrictMath.pow(perRound, rounds));
     }
     count(-bytes);
   }
@@ -110,7 +116,7 @@ final class WriteWindow {
   /** A turn that is granted counts until its write has begun, and so has mostly been sent. */
   private synchronized void count(long bytes) {
     openBytes += bytes;
-    while (openBytes < limitBytes && !waiting.isEmpty()) {
+    while (!waiting.isEmpty() && openBytes < limitBytes * headroomOfFirst()) {
       Turn turn = waiting.removeFirst();
       turn.loop.execute(() -> {
         turn.begin.run();
@@ -119,5 +125,11 @@ final class WriteWindow {
       openBytes += turn.bytes;
     }
     full = openBytes >= limitBytes;
+  }
+
+  /** A wait for room would double a light writer's time, and its few writes add little. */
+  private double headroomOfFirst() {
+    long leadNanos = waiting.getLast().rankNanos - waiting.getFirst().rankNanos;
+    return Math.min(MAX_HEADROOM, WriteGate.Sender.timesLighter(leadNanos));
   }
 }

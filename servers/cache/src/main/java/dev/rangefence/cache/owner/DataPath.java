@@ -56,7 +56,7 @@ public interface DataPath {
   /** The lease has lapsed, or has become valid. Word of a lapse may come late: ask the lease. */
   void leaseChanged(boolean valid);
 
-  /** How many keys and writes the cache has refused for overload since it started. */
+  /** Counts the keys and writes refused for overload, and the times that a loop was far behind. */
   default long shedCount() {
     return 0;
   }

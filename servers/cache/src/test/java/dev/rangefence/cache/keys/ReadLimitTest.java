@@ -66,6 +66,15 @@ final class ReadLimitTest {
   }
 
   @Test
+  void largeValuesLowerItBeforeAnyAnswerIsLate() {
+    for (int read = 0; read < 16; read++) {
+      limit.found(20_000);
+    }
+
+    assertThat(limit.reads()).isBetween(ReadLimit.FIRST / 5, ReadLimit.FIRST / 4);
+  }
+
+  @Test
   void aLimitThatIsNotUsedFallsBack() {
     fill(20, _ -> MILLISECOND);
     for (int read = 0; read < 1000; read++) {

@@ -1,0 +1,57 @@
+package dev.rangefence.client.reads;
+
+import dev.rangefence.client.links.Connection;
+import dev.rangefence.client.routing.Router;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the attempts at keys while no server answers. They can be seconds of a busy client's reads,
+ * and to route each anew ten times a second would keep the loop from its timeouts and its links. So
+ * only the first key of each owner looks for a route, and the others follow once it has one.
+ */
+final class StrandedKeys {
+  private record Attempt(Query<?> query, int slot, Runnable make) {}
+
+  private final Router router;
+  private final Map<Address, List<Attempt>> byOwner = new HashMap<>();
+
+  StrandedKeys(Router router) {
+    this.router = router;
+  }
+
+  void add(Query<?> query, int slot, @Nullable Connection owner, Runnable attempt) {
+    if (owner == null) {
+      router.awaitRoute(query, null, attempt);
+      return;
+    }
+    List<Attempt> all = byOwner.computeIfAbsent(owner.address(), unused -> new ArrayList<>());
+    if (all.isEmpty()) {
+      router.awaitRoute(query, owner, () -> review(owner.address(), all));
+    } else {
+      router.noteNoRoute(query, owner);
+    }
+    all.add(new Attempt(query, slot, attempt));
+  }
+
+  private void review(Address address, List<Attempt> all) {
+    all.removeIf(attempt -> !attempt.query.needs(attempt.slot));
+    if (!all.isEmpty()) {
+      Attempt first = all.get(0);
+      Key key = first.query.set().key(first.slot);
+      Connection owner = router.owner(key);
+      if (owner != null && owner.problem() != null && router.backup(key) == null) {
+        router.awaitRoute(first.query, owner, () -> review(address, all));
+        all.forEach(attempt -> attempt.query.obstacle = first.query.obstacle);
+        return;
+      }
+    }
+    byOwner.remove(address);
+    all.forEach(attempt -> attempt.make.run());
+  }
+}
