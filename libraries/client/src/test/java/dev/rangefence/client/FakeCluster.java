@@ -51,6 +51,7 @@ final class FakeCluster {
   final List<Heard> heard = new ArrayList<>();
   final Map<String, Refusal> refusing = new LinkedHashMap<>();
   long spacingNanos;
+  long loopDelayNanos;
   Duration refusalsTake = Duration.ZERO;
   Duration leaseTime = LEASE;
   boolean offersLeases;
@@ -69,10 +70,15 @@ final class FakeCluster {
   private RangeMap map = RangeMap.EMPTY;
   private long lastVersion;
   private long lastRecall;
+  private int linksAccepted;
   private long writingUntilNanos;
 
   FakeCluster() {
-    for (String name : List.of("a", "b", "c")) {
+    this(List.of("a", "b", "c"));
+  }
+
+  FakeCluster(List<String> names) {
+    for (String name : names) {
       servers.add(new CacheServer(servers.size() + 1, name, SimWorld.addressOf(name)));
       start(name);
     }
@@ -93,6 +99,10 @@ final class FakeCluster {
     lastVersion = 0;
     map = RangeMap.EMPTY;
     moveAllTo(owner);
+  }
+
+  int linksAccepted() {
+    return linksAccepted;
   }
 
   SimProcess process(String name) {
@@ -168,6 +178,7 @@ final class FakeCluster {
       this.name = name;
       this.link = link;
       sessions.add(this);
+      linksAccepted++;
     }
 
     @Override
@@ -183,7 +194,7 @@ final class FakeCluster {
       } else if (message instanceof Request.ReadWithPages mixed) {
         answerAll(call, mixed);
       } else if (message instanceof Request.Read read) {
-        long trace = Trace.withSpacing(Trace.NONE, spacingNanos);
+        long trace = Trace.withSpacing(loopDelayNanos == 0 ? Trace.NONE : Trace.of(0, Trace.Wait.NOTHING, loopDelayNanos), spacingNanos);
         // One reply a key, last key first: the client must put them in order.
         for (int i = read.asks().size() - 1; i >= 0; i--) {
           link.send(

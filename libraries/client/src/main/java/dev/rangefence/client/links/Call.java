@@ -66,6 +66,11 @@ public abstract class Call {
     return 0;
   }
 
+  /** How many of them are still to be answered, once the first reply has come. */
+  public int missedKeys() {
+    return 0;
+  }
+
   /** False if more keys can join it for as long as it waits. */
   public boolean full() {
     return true;

@@ -399,7 +399,6 @@ public final class Connection implements Receiver<CacheMessage> {
     detector.onReply();
     if (problem != null) {
       problem = null;
-      window.startSlowly();
       listener.onAvailabilityChanged(this);
     }
     long nowNanos = clock.nanos();
@@ -418,7 +417,10 @@ public final class Connection implements Receiver<CacheMessage> {
     if (reply instanceof Reply.Answers answers) {
       call.trace = answers.trace();
       call.queuedNanos = transits.queuedNanos(call.trace, call.sentNanos);
-      window.serverIsBehind(Trace.loopDelayNanos(call.trace));
+      window.countAnswers(answers.answers().size(), answers.simultaneous());
+      if (window.serverIsBehind(Trace.loopDelayNanos(call.trace))) {
+        listener.onFarBehind(this);
+      }
       if (answers.simultaneous()) {
         spacing.asked(Trace.spacingNanos(call.trace), call.fastestNanos);
       }
@@ -433,9 +435,11 @@ public final class Connection implements Receiver<CacheMessage> {
     } else if (reply instanceof Reply.Refused refused) {
       listener.onEpochSeen(this, refused.mapEpoch());
     }
+    int missedBefore = call.missedKeys();
     if (call.onReply(reply)) {
       sent.remove(callNumber);
     }
+    window.addMisses(call.missedKeys() - missedBefore);
     leases.watch(nowNanos);
     if (!isExpecting()) {
       listener.onAllAnswered();
@@ -460,14 +464,15 @@ public final class Connection implements Receiver<CacheMessage> {
         waitingReads.size(),
         waitingReads.isEmpty() ? 0 : waitingReads.stream().mapToInt(Call::keys).sum(),
         backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
+    window.recountMisses(sent.values(), clock.nanos());
     boolean expecting = isExpecting();
     detector.tick(expecting);
     if (detector.wantsProbe()) {
       ping();
     }
-    if (detector.isDead()) {
+    if (detector.isDead() && (state != State.OPEN || listener.takeTurnToReplace())) {
       close(Closure.lost("the server does not answer"));
-    } else if (detector.isOverdue() && problem == null) {
+    } else if (detector.isOverdue(listener.isPatient()) && problem == null) {
       if (!detector.mayBeTransferring()) {
         fallSilent();
       } else if (detector.fallMute()) {
@@ -492,6 +497,7 @@ public final class Connection implements Receiver<CacheMessage> {
   /** Does what a tick would do, for a connection that is not {@link #isExpecting}. */
   void stopTicking() {
     window.backlogIs(0, 0, 0);
+    window.recountMisses(List.of(), 0);
     detector.restart();
     ticking = false;
   }

@@ -28,4 +28,17 @@ public interface ConnectionListener {
 
   /** It needs {@link Connection#tick}, until that says otherwise. */
   void onBusy(Connection connection);
+
+  /** Its server says that its loop is far behind. */
+  default void onFarBehind(Connection connection) {}
+
+  /** Whether an open link that has long been silent is to be closed now. */
+  default boolean takeTurnToReplace() {
+    return true;
+  }
+
+  /** Whether a server gets longer than usual before it counts as silent. */
+  default boolean isPatient() {
+    return false;
+  }
 }

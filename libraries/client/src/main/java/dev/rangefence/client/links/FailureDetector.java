@@ -25,6 +25,9 @@ final class FailureDetector {
   private static final int SILENT_TICKS = 7;
   private static final long MAX_SLOWNESS_NANOS = 1_000_000_000;
 
+  /** Two seconds, after which a silent server's lease has run out too. */
+  private static final int PATIENT_TICKS = 100;
+
   /** A link that has been silent for five seconds may be half dead, and is replaced. */
   private static final int GIVE_UP_TICKS = 250;
 
@@ -64,8 +67,8 @@ final class FailureDetector {
     return 2L * quietTicks > silentTicks() && !mayBeTransferring();
   }
 
-  boolean isOverdue() {
-    return quietTicks >= silentTicks();
+  boolean isOverdue(boolean patient) {
+    return quietTicks >= Math.max(silentTicks(), patient ? PATIENT_TICKS : 0);
   }
 
   boolean isDead() {

@@ -1,6 +1,7 @@
 package dev.rangefence.client.links;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Queue;
 
 /**
@@ -23,6 +24,9 @@ import java.util.Queue;
  * which the server says that its loop is behind, or for which several requests have waited here. So
  * all clients get equal shares. A steeper fall would cut a starved server's requests to a few keys
  * each, when it can least afford the messages. A link that is merely slow does not lower the limit.
+ *
+ * <p>A miss costs a server many times what a hit does, and most of that after the first reply. So
+ * it counts until it is answered, and a delay lowers the limit further if many keys miss.
  */
 public final class ReadWindow {
   /**
@@ -54,6 +58,12 @@ public final class ReadWindow {
 
   private static final long QUEUE_NANOS = 100_000_000;
 
+  private static final int HITS_PER_MISS = 16;
+  private static final int KEYS_REMEMBERED = 32;
+
+  /** An older miss waits for storage and not for its server, and must hold up no hits. */
+  private static final long STUCK_NANOS = 1_000_000_000;
+
   private record Read(long call, int keys, long sentNanos) {}
 
   private final Queue<Read> unanswered = new ArrayDeque<>();
@@ -63,6 +73,8 @@ public final class ReadWindow {
   private int meanAnswerBytes;
   private int waitingKeys;
   private int unansweredKeys;
+  private int missedKeys;
+  private double missShare;
   private int maxOpenKeys = MAX_OPEN_KEYS;
 
   /** How many keys make a request full, going by the sizes of recent answers. */
@@ -102,12 +114,28 @@ public final class ReadWindow {
       boolean inUse = 2 * unanswered.size() >= maxUnanswered;
       usualWaitNanos += (nowNanos - unanswered.element().sentNanos - usualWaitNanos) >> 4;
       unansweredKeys -= unanswered.element().keys;
-      maxOpenKeys = Math.min(MAX_OPEN_KEYS, maxOpenKeys + unanswered.element().keys);
       if (isLate(unanswered.remove(), nowNanos)) {
         maxUnanswered = Math.max(MIN_UNANSWERED, maxUnanswered - 1);
       } else if (inUse) {
         maxUnanswered = Math.min(MAX_UNANSWERED, maxUnanswered + 1);
       }
+    }
+  }
+
+  /** Takes the keys of one reply, which are all hits or none. */
+  void countAnswers(int keys, boolean hits) {
+    missShare += ((hits ? 0 : 1) - missShare) * keys / (keys + KEYS_REMEMBERED);
+    maxOpenKeys = Math.min(MAX_OPEN_KEYS, maxOpenKeys + keys);
+  }
+
+  void addMisses(int keys) {
+    missedKeys = Math.max(0, missedKeys + keys);
+  }
+
+  /** Forgets the misses that are stuck, or whose calls have been dropped. */
+  void recountMisses(Collection<Call> sent, long nowNanos) {
+    if (missedKeys > 0) {
+      missedKeys = sent.stream().filter(call -> nowNanos - call.sentNanos < STUCK_NANOS).mapToInt(Call::missedKeys).sum();
     }
   }
 
@@ -142,21 +170,25 @@ public final class ReadWindow {
     delayIs(requests > MIN_UNANSWERED ? nanos : 0);
   }
 
-  /** A server that says it is so far behind must not be taken for silent after a shorter wait. */
-  void serverIsBehind(long nanos) {
+  /**
+   * A server that says it is so far behind must not be taken for silent after a shorter wait.
+   * Returns whether that shows a shortage of CPU.
+   */
+  boolean serverIsBehind(long nanos) {
     usualWaitNanos = Math.max(usualWaitNanos, nanos);
     delayIs(nanos);
+    return nanos >= SLOW_NANOS;
   }
 
   /** The server is back from an outage, and all of its clients have a backlog. */
-  void startSlowly() {
+  public void startSlowly() {
     maxOpenKeys = MIN_OPEN_KEYS;
   }
 
   private void delayIs(long nanos) {
     if (nanos > 0) {
       double share = (double) FREE_DELAY_NANOS / nanos;
-      double fitting = MAX_OPEN_KEYS * share * share;
+      double fitting = MAX_OPEN_KEYS * share * share / (1 + missShare * (HITS_PER_MISS - 1));
       maxOpenKeys = Math.min(maxOpenKeys, Math.max(MIN_OPEN_KEYS, (int) fitting));
     }
   }
@@ -168,7 +200,7 @@ public final class ReadWindow {
   }
 
   public boolean isFull() {
-    return waitingKeys + unansweredKeys >= maxOpenKeys;
+    return waitingKeys + unansweredKeys + missedKeys >= maxOpenKeys;
   }
 
   public void answered(int valueBytes) {

@@ -240,6 +240,11 @@ public final class KeysCall extends Call {
   }
 
   @Override
+  public int missedKeys() {
+    return heard ? wants.size() - answered : 0;
+  }
+
+  @Override
   public long largeBytes() {
     // It may stand behind any number of others' large values, in the server's memory for replies.
     return wants.stream().anyMatch(want -> want.query().awaitsLarge) ? Limits.MAX_VALUE_BYTES : 0;

@@ -45,7 +45,12 @@ final class StrandedKeys {
       Attempt first = all.get(0);
       Key key = first.query.set().key(first.slot);
       Connection owner = router.owner(key);
-      if (owner != null && owner.problem() != null && router.backup(key) == null) {
+      boolean out = owner != null && owner.problem() != null;
+      Connection backup = out ? router.backup(key) : null;
+      if (backup != null) {
+        backup.window().startSlowly(); // The owner may be back in a moment too.
+      } else if (out) {
+        router.outages().onAllSilent();
         router.awaitRoute(first.query, owner, () -> review(address, all));
         all.forEach(attempt -> attempt.query.obstacle = first.query.obstacle);
         return;

@@ -4,8 +4,6 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Clock;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
@@ -19,7 +17,9 @@ import java.util.Set;
 public final class Outages {
   private static final long LASTING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long COMPLAINT_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long RETURN_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long REPLACEMENT_PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Up to this many servers, or one in sixteen, may each have a trouble of its own. */
   private static final int FEW = 3;
@@ -35,13 +35,20 @@ public final class Outages {
   private final Clock clock;
   private final Map<Address, Outage> open = new HashMap<>();
 
-  /** When each server was last found slow, oldest first. */
-  private final Map<Address, Long> slow = new LinkedHashMap<>();
+  private final RecentServers slow;
+  private final RecentServers behind;
 
   private int few = FEW;
+  private int half = FEW;
+  private long returnByNanos;
+  private long nextReplacementNanos;
 
   Outages(Clock clock) {
     this.clock = clock;
+    this.returnByNanos = clock.nanos();
+    this.nextReplacementNanos = returnByNanos;
+    this.slow = new RecentServers(clock);
+    this.behind = new RecentServers(clock);
   }
 
   /**
@@ -67,8 +74,28 @@ public final class Outages {
   }
 
   public void onSlow(Address owner) {
-    slow.remove(owner);
-    slow.put(owner, clock.nanos());
+    slow.add(owner);
+  }
+
+  void onFarBehind(Address server) {
+    behind.add(server);
+  }
+
+  public void onAllSilent() {
+    returnByNanos = clock.nanos() + RETURN_NANOS;
+  }
+
+  /**
+   * While no server answers, links are replaced one at a time. That shows whether they are half
+   * dead, and spares servers that only stood still a handshake with every client.
+   */
+  boolean takeTurnToReplaceLink() {
+    long nowNanos = clock.nanos();
+    if (nowNanos - returnByNanos < 0 && nowNanos - nextReplacementNanos < 0) {
+      return false;
+    }
+    nextReplacementNanos = nowNanos + REPLACEMENT_PAUSE_NANOS;
+    return true;
   }
 
   void onReached(Address server) {
@@ -78,15 +105,19 @@ public final class Outages {
   void onServersChanged(Set<Address> known) {
     open.keySet().retainAll(known);
     few = Math.max(FEW, known.size() / SERVERS_PER_LATE_ONE);
+    half = Math.max(FEW, known.size() / 2);
   }
 
   /** Whether more than a few servers have been slow lately. */
   public boolean areManySlow() {
-    long nowNanos = clock.nanos();
-    Iterator<Long> times = slow.values().iterator();
-    while (times.hasNext() && nowNanos - times.next() > MEMORY_NANOS) {
-      times.remove();
-    }
-    return slow.size() > few;
+    return slow.count() > few;
+  }
+
+  /**
+   * Whether most servers have lately said that they are far behind. A late one is then most likely
+   * short of CPU, and so is its backup, to which a read costs as much as dozens of hits.
+   */
+  public boolean areMostBehind() {
+    return behind.count() > half;
   }
 }

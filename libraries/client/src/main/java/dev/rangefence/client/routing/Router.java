@@ -254,6 +254,21 @@ public final class Router implements ConnectionListener {
   }
 
   @Override
+  public void onFarBehind(Connection connection) {
+    outages.onFarBehind(connection.address());
+  }
+
+  @Override
+  public boolean isPatient() {
+    return outages.areMostBehind();
+  }
+
+  @Override
+  public boolean takeTurnToReplace() {
+    return outages.takeTurnToReplaceLink();
+  }
+
+  @Override
   public int numberOpening() {
     return ++opened;
   }

@@ -48,6 +48,10 @@ final class BackupReads {
   }
 
   void read(Key key, Reader reader) {
+    if (reader.nanosLeft(shard.loop().clock().nanos()) <= 0) {
+      reader.declined(Decline.OVERLOADED); // After a stall, the sockets are full of such readers.
+      return;
+    }
     reader.waitsFor(Trace.Wait.OWNERSHIP);
     Rounds rounds = byKey.computeIfAbsent(key, Rounds::new);
     rounds.gathering.add(reader);

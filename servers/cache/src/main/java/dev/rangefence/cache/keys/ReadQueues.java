@@ -90,11 +90,11 @@ final class ReadQueues {
         StorageRead read = queue.element().read();
         if (!read.isWanted()) {
           remove();
-        } else if (permits > 0 && (isFresh(nowNanos) || read.nanosLeft(nowNanos) > 0)) {
+        } else if (isDeserted(read, nowNanos)) {
+          remove().read().declined(Decline.OVERLOADED);
+        } else if (permits > 0) {
           permits--;
           send(remove(), nowNanos);
-        } else if (permits > 0) {
-          remove().read().declined(Decline.OVERLOADED); // Others' readers are still waiting.
         } else if (headWaitNanos(nowNanos) >= MAX_WAIT_NANOS) {
           shed(remove().read());
         } else {
@@ -107,9 +107,10 @@ final class ReadQueues {
       expireSoon(nowNanos);
     }
 
-    /** Where there is no queue, a read whose readers have left costs nobody, and is kept. */
-    private boolean isFresh(long nowNanos) {
-      return headWaitNanos(nowNanos) < ReadWindow.STANDING_NANOS;
+    /** Where there is no queue, a fill whose readers have left costs nobody, and is kept. */
+    private boolean isDeserted(StorageRead first, long nowNanos) {
+      return (backup || nowNanos - queue.element().sinceNanos() >= ReadWindow.STANDING_NANOS)
+          && first.nanosLeft(nowNanos) <= 0;
     }
 
     private long headWaitNanos(long nowNanos) {

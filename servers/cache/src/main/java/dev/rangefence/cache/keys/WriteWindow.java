@@ -14,6 +14,9 @@ import java.util.TreeSet;
  * <p>The window halves for each 10 ms by which answers take longer than twice the base delay. So
  * all servers get equal shares, and a fleet of twice the size adds 10 ms to storage's queue.
  *
+ * <p>The delay need not be the writes' doing. So a few are let through whatever the window's size,
+ * until one has waited in vain. And a delay that outlasts the smallest window becomes the base.
+ *
  * <p>A write needs room to begin, and counts only while it is at storage. So one that waits for a
  * hot key, a recall or a move holds up no other, and one that waits here has claimed nothing.
  */
@@ -23,11 +26,14 @@ final class WriteWindow {
 
   private static final long MIN_BYTES = 2 << 10;
 
-  /** Only a window that is full grows beyond this. A flood's onset puts it all in storage's queue. */
+  /** Only a window that is full grows beyond this. */
   private static final long FIRST_BYTES = 32 << 10;
 
   private static final long MAX_BYTES = 8 << 20;
   private static final double HALVING_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final int FEW_WRITES = 32;
+  private static final long FEW_BYTES = 512 << 10;
 
   /** A light writer may find the window so many times over its limit, and need not wait. */
   private static final int MAX_HEADROOM = 8;
@@ -52,17 +58,28 @@ final class WriteWindow {
 
   private double limitBytes = FIRST_BYTES;
   private long openBytes;
+  private int openWrites;
 
   /** What a write takes with no queue. A distant or slow disk is no reason to send fewer. */
   private long baseNanos;
 
-  private long lastFullNanos;
+
+  /** When the window was last full of more than the least, so that it may have caused a queue. */
+  private long crowdedNanos;
+
+  /** Whether it has been full since the last write was sent, and when that was last so. */
+  private boolean wasFull;
+
+  private long fullNanos;
+
+  /** From when a write has waited in vain, until the window has had room for a while. */
+  private boolean refusing;
   private long lastNumber;
   private volatile boolean full;
   private volatile long commits;
 
   WriteWindow(long nowNanos) {
-    lastFullNanos = nowNanos - CALM_NANOS;
+    crowdedNanos = nowNanos - CALM_NANOS;
   }
 
   /** If not, nobody waits either. */
@@ -79,20 +96,25 @@ final class WriteWindow {
   synchronized Turn await(long rankNanos, long bytes, Loop loop, Runnable begin) {
     Turn turn = new Turn(rankNanos, ++lastNumber, bytes, loop, begin);
     waiting.add(turn);
-    count(0);
+    count(0, 0);
     return turn;
   }
 
   /** Says whether it was still waiting. */
   synchronized boolean withdraw(Turn turn) {
+    refusing = true;
     return waiting.remove(turn);
   }
 
   synchronized Sent send(long cost, long nowNanos) {
-    lastFullNanos = full ? nowNanos : lastFullNanos;
-    boolean calm = openBytes <= IDLE_BYTES && nowNanos - lastFullNanos >= CALM_NANOS;
+    fullNanos = wasFull ? nowNanos : fullNanos;
+    wasFull = false;
+    refusing &= nowNanos - fullNanos < CALM_NANOS;
+    boolean least = refusing && limitBytes <= MIN_BYTES;
+    crowdedNanos = full && !least ? nowNanos : crowdedNanos;
+    boolean calm = (least || openBytes <= IDLE_BYTES) && nowNanos - crowdedNanos >= CALM_NANOS;
     Sent sent = new Sent(cost + OVERHEAD_BYTES, calm);
-    count(sent.bytes);
+    count(1, sent.bytes);
     return sent;
   }
 
@@ -110,21 +132,29 @@ final class WriteWindow {
       double rounds = (double) bytes / openBytes;
       limitBytes = Math.max(MIN_BYTES, limitBytes * StrictMath.pow(perRound, rounds));
     }
-    count(-bytes);
+    count(-1, -bytes);
   }
 
   /** A turn that is granted counts until its write has begun, and so has mostly been sent. */
-  private synchronized void count(long bytes) {
+  private synchronized void count(int writes, long bytes) {
+    openWrites += writes;
     openBytes += bytes;
-    while (!waiting.isEmpty() && openBytes < limitBytes * headroomOfFirst()) {
+    while (!waiting.isEmpty() && hasRoom(headroomOfFirst())) {
       Turn turn = waiting.removeFirst();
       turn.loop.execute(() -> {
         turn.begin.run();
-        count(-turn.bytes);
+        count(-1, -turn.bytes);
       });
+      openWrites++;
       openBytes += turn.bytes;
     }
-    full = openBytes >= limitBytes;
+    full = !hasRoom(1);
+    wasFull |= full;
+  }
+
+  private boolean hasRoom(double headroom) {
+    return openBytes < limitBytes * headroom
+        || (!refusing && openWrites < FEW_WRITES * headroom && openBytes < FEW_BYTES * headroom);
   }
 
   /** A wait for room would double a light writer's time, and its few writes add little. */

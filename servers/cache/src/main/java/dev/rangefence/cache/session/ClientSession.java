@@ -65,7 +65,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private long awaitedMapCall;
   private long overdraftBytes;
   private int openScans;
-  private boolean closed;
+  private volatile boolean closed;
 
   public ClientSession(
       Link<CacheMessage> link,

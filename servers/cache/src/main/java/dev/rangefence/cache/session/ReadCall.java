@@ -361,7 +361,7 @@ final class ReadCall {
 
     @Override
     public long nanosLeft(long nowNanos) {
-      return TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()) - (nowNanos - startNanos);
+      return session.isClosed() ? 0 : TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()) - (nowNanos - startNanos);
     }
 
     @Override

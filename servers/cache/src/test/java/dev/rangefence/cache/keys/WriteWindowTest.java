@@ -2,6 +2,9 @@ package dev.rangefence.cache.keys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.testkit.SimWorld;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.IntToLongFunction;
@@ -15,6 +18,8 @@ final class WriteWindowTest {
 
   private final WriteWindow window = new WriteWindow(0);
   private final Queue<Out> out = new ArrayDeque<>();
+  private final Loop loop = new SimWorld(1).process("cache-1", Role.CACHE).loop();
+  private long nowNanos;
 
   /** Keeps the window full for many writes, and returns how many it then holds. */
   private int flood(IntToLongFunction delayBehindWrites) {
@@ -30,9 +35,38 @@ final class WriteWindowTest {
 
   @Test
   void aFloodKeepsStorageBusyAndItsQueueShort() {
-    assertThat(flood(ahead -> MILLISECOND * ahead / 4)).isBetween(200, 400);
+    assertThat(flood(ahead -> MILLISECOND * ahead / 4)).isBetween(150, 400);
     assertThat(flood(ahead -> MILLISECOND * ahead)).isBetween(50, 100);
-    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isBetween(2000, 4000);
+    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isBetween(800, 4000);
+  }
+
+  /** After a first quick round, each takes 300 ms. Returns how many writes the last one held. */
+  private int slowRounds(int rounds, int cost, boolean refusing) {
+    for (int round = 0; round < rounds; round++) {
+      long tookNanos = (nowNanos == 0 ? 1 : 300) * MILLISECOND;
+      out.clear();
+      while (!window.isFull()) {
+        out.add(new Out(window.send(cost, nowNanos), tookNanos));
+      }
+      out.add(new Out(window.send(cost, nowNanos), tookNanos));
+      if (refusing) {
+        window.withdraw(window.await(0, cost, loop, () -> {}));
+      }
+      nowNanos += tookNanos;
+      out.forEach(each -> window.ended(each.sent, each.tookNanos, true));
+    }
+    return out.size();
+  }
+
+  @Test
+  void aDelayThatOthersCauseLeavesRoomForAFewLargeWrites() {
+    assertThat(slowRounds(20, 20_000, false)).isBetween(20, 40);
+  }
+
+  @Test
+  void aSurplusClosesItFurtherOnlyWhileThatMayHelp() {
+    assertThat(slowRounds(8, COST, true)).isLessThan(5);
+    assertThat(slowRounds(25, COST, true)).isGreaterThan(30);
   }
 
   @Test
