@@ -419,6 +419,21 @@ final class ReadsTest extends Story {
   }
 
   @Test
+  void aBackupDropsTheQueuedReadsOfALinkThatHasClosed() {
+    RawClient leaving = clientOf(b);
+    Runnable storageSpeedsUp = b.stores().reads.shut();
+    leaving.read(true, Arrays.stream(keys("k", 200)).map(key -> new RawClient.Ask(Key.of(key), Version.ABSENT, false)).toList());
+    settle();
+
+    leaving.close();
+    settle();
+    storageSpeedsUp.run();
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(b.stores().valuesRead).isEqualTo(64);
+  }
+
+  @Test
   void anOwnerKeepsItsReadersWhileStorageAnswersAnotherLoop() {
     List<String> elsewhere =
         Arrays.stream(keys("other", 100)).filter(key -> loopOf(key) != loopOf("k")).toList();
