@@ -237,7 +237,7 @@ public final class Reads {
 
   /** The owner stays responsible, so a second read that fails is simply forgotten. */
   void askSecond(Connection owner, Query<?> query, int slot) {
-    if (query.ticket != null || !admission.isCalm() || router.outages().areMostBehind()) {
+    if (query.ticket != null || !admission.isCalm()) {
       return; // It would only add to the overload.
     }
     Key key = query.set().key(slot);

@@ -18,6 +18,9 @@ final class SecondReads {
   private static final int MAX_BURST = 256;
   private static final int TIMES_QUICKER = 4;
 
+  /** While most servers are short of CPU, a second read counts for so many. */
+  private static final int TIMES_DEARER = 4;
+
   /** Allows one second read for so many keys that were asked of owners. */
   private static final class Allowance {
     final int price;
@@ -70,7 +73,7 @@ final class SecondReads {
       return null;
     }
     inAll.add(owner.isMute() ? 0 : -inAll.price);
-    inVain.add(-inVain.price);
+    inVain.add(-inVain.price * (router.outages().areMostBehind() ? TIMES_DEARER : 1));
     return backup;
   }
 }

@@ -17,6 +17,10 @@ import java.util.Set;
 public final class Outages {
   private static final long LASTING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long COMPLAINT_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration SLOW_MEMORY = Duration.ofSeconds(10);
+
+  /** Short, since all servers are behind for a moment after a cold start. */
+  private static final Duration BEHIND_MEMORY = Duration.ofSeconds(3);
 
   /** Up to this many servers, or one in sixteen, may each have a trouble of its own. */
   private static final int FEW = 3;
@@ -40,8 +44,8 @@ public final class Outages {
 
   Outages(Clock clock) {
     this.clock = clock;
-    this.slow = new RecentServers(clock);
-    this.behind = new RecentServers(clock);
+    this.slow = new RecentServers(clock, SLOW_MEMORY);
+    this.behind = new RecentServers(clock, BEHIND_MEMORY);
   }
 
   /**

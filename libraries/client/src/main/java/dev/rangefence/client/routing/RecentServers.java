@@ -7,17 +7,17 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Counts the servers of which something was seen in the last ten seconds. */
+/** Counts the servers of which something has been seen lately. */
 final class RecentServers {
-  private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
-
   private final Clock clock;
+  private final long memoryNanos;
 
   /** When each was last added, oldest first. */
   private final Map<Address, Long> seen = new LinkedHashMap<>();
 
-  RecentServers(Clock clock) {
+  RecentServers(Clock clock, Duration memory) {
     this.clock = clock;
+    this.memoryNanos = memory.toNanos();
   }
 
   void add(Address server) {
@@ -27,7 +27,7 @@ final class RecentServers {
 
   int count() {
     Iterator<Long> times = seen.values().iterator();
-    while (times.hasNext() && clock.nanos() - times.next() > MEMORY_NANOS) {
+    while (times.hasNext() && clock.nanos() - times.next() > memoryNanos) {
       times.remove();
     }
     return seen.size();

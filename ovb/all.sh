@@ -1,0 +1,7 @@
+H=$(cd $(dirname $0); pwd); export RF=$PWD/bin/rangefence JDK=/usr/lib/jvm/temurin-25-jdk-amd64; i=0; mkdir -p /tmp/cells; T0=$SECONDS
+for job in third:0-4 stall:5-9 write:10-15; do n=${job%:*}; rm -rf /tmp/w$n; mkdir /tmp/w$n; WORK=/tmp/w$n PORT=$((20000+i*500)) taskset -c ${job#*:} timeout 135 bash $H/one.sh $n > /tmp/$n.log 2>&1 & i=$((i+1)); done
+for w in $(seq 14); do (for z in SMALL MEDIUM LARGE; do for k in false true; do for v in 500 20000; do for t in COLD_KEYS COLD_RESTART THIRD_KILLED HIT_FLOOD WRITE_FLOOD STALL; do
+ ((SECONDS-T0 < 45)) && mkdir /tmp/cells/$t$z$v$k 2>/dev/null && taskset -c 16-31 timeout $((92-SECONDS+T0)) $H/../bin/simulate overloads --trial $t --size $z --value-bytes $v --skewed $k >> /tmp/sim.log 2>/dev/null
+done; done; done; done) & done; wait
+sed -E 's/\[[^]]*\]/&/; s/(fills kept|light calls done|goodput), % (of capacity )?//g; s/p99 10 s later, ms //; s/answered in s 2-12, % //; s/from s 15, % //; s/polite done, % //; s/its p99 from s 3, ms //; s/unknown //; s/ MISSED/!/g; s/loops|B |[][,]//g; s/\.[0-9]( |$)/\1/g; s/ +/ /g; s/^(.)[A-Z]*_(.)[A-Z]*/\1\2/; s/even/e/; s/skewed/s/; s/20000/20k/' /tmp/sim.log; : > /tmp/sim.log
+cat /tmp/{third,stall,write}.log | grep -E ' = [a-z]+ +(q|wflood) +offered| = w[a-z]+ +writes|STALE|cannot tell' | sed -E 's/^.* = //; s/offered +[0-9]+.s//; s/last bad second.* of [0-9]+//; s/(refused-)?OVERLOADED/O/; s/UNAVAILABLE/U/g; s/TIMEOUT/T/g; s/ ms,//; s/ +/ /g' | cut -c1-105
