@@ -101,6 +101,21 @@ The variants took turns on the same 10 s of traffic, four times, after three suc
 So the p99s do not tell the variants apart. In `flash`, the turns with both had a third fewer queries of over 2.5 ms, and a fifth as many slow further rounds.
 The turn of 126 ms was the first of its three, and began in a server's collection: these rules do not end every queue.
 
+## Where it stands
+
+e9763d41, with `--against memcached-alike --rate 4000 --turns 3 --duration 30s --burst --seed 1`. One run each on 16 cores, with its turns in brackets. The host was somewhat busy during the first two.
+The runs at the top of this entry had ten cores, so the two do not compare.
+
+| | Query p99, ms | memcached's | Write p99 | Rate per core, to memcached's |
+|---|---|---|---|---|
+| `flash` | 30 (45, 25, 9.7) | 1.8 | 57 | 0.75 |
+| `revoke` | 4.9 (14, 1.2, 1.2) | 0.70 | 13 | 0.67 |
+| `flash --copies none` | 86 (112, 80, 9.3) | 4.0 | 160 | 0.69 |
+| `crowd` | 2.0 (4.5, 0.95, 0.88) | 0.52 | 7.6 | 0.71 |
+
+No answer was stale or torn. Only `crowd` is within 2 ms of memcached, and none reaches 0.9 of its rate. The first turn is always the worst, and in our traces the clients were still compiling then.
+In `flash`, the hot key's owner still falls behind in bursts. By arithmetic, its writes account for most of what it spends beyond memcached.
+
 ## Errors in loading
 
 Nearly all errors before the timed steps are writes of the data that a cold cluster refuses for overload: 11 to 13% of them on a crowded machine. A later pass writes them.
