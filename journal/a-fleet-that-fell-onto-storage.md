@@ -6,7 +6,7 @@ Evidence: one run of each of two clusters, and their logs. The cause is read fro
 
 ## The runs
 
-Two clusters ran side by side at eaa80f29, on 252 virtual machines. [scale.md](../docs/scale.md) has their shapes and the figures of the steps that worked.
+Two clusters ran side by side at eaa80f29, on 252 virtual machines. [scale.md](../docs/performance.md#on-separate-machines) has their shapes and the figures of the steps that worked.
 To save machines we put the controllers beside storage nodes, and gave the larger cluster 12 storage nodes where an earlier run had 15. Loading showed that those took about 3,000 writes of 20 KB a second while cold.
 `catalog` at 60,000 queries a second offers 4,800. We had not done that arithmetic.
 

@@ -11,7 +11,7 @@ Spin took every core beside the acceptance tests, and a scenario's result depend
 ## The design
 
 `bin/test-all` builds once, and then runs each test class, scenario and linter as a job. Whatever only computes shares the machine. Whatever races a clock runs afterwards, on cores of its own.
-[The manual](../docs/testing.md) has the phases.
+[The manual](../docs/internals/testing.md) has the phases.
 
 | Option | Verdict |
 |---|---|

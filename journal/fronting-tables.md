@@ -3,7 +3,7 @@
 ## The problem
 
 Tried as a catalog's platform team would try it, Rangefence was not adopted, above all because the team had to give up its tables, joins and transactions.
-None of the caches that we compared is both fresh and in front of existing tables. The rules that came of this are F1 to F10 in `docs/protocol.md`.
+None of the caches that we compared is both fresh and in front of existing tables. The rules that came of this are F1 to F10 in `docs/internals/protocol.md`.
 
 ## The mark
 

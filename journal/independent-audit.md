@@ -147,7 +147,7 @@ Every test that the next section calls weaker or loosened is restored: `Takeover
 
 | Change to a test since 005290df | Judgement |
 |---|---|
-| `FanOutTest`'s optional full-size case, which is new, lost its limit of 100 ms on the p99 | Weakened after it failed, and restored in c97b4f6e. Its seed 1 misses that limit, as [scale.md](../docs/scale.md) shows |
+| `FanOutTest`'s optional full-size case, which is new, lost its limit of 100 ms on the p99 | Weakened after it failed, and restored in c97b4f6e. Its seed 1 misses that limit, as [scale.md](../docs/performance.md#on-separate-machines) shows |
 | `ClusterQueries.hitShare` takes both counts from the same replies | As strict. The old counts covered different times, and could err either way |
 | `QuietKeys.write` bypasses the load's retries | As strict. The write is still recorded and must commit. A retry could only change a key that must stay unchanged |
 | The fault proxy has two carrier threads | As strict. No limit or fault changes |

@@ -82,7 +82,7 @@ A flood of misses that no cache can hold did not get worse. It had three cache s
 
 The handshake demands equal versions of a protocol, and storage's messages have no optional fields. So the new request has a protocol name and a connection of its own, which is used once it has answered a probe.
 A new version would have cut old and new nodes off from each other. The probes back off to 16 s, since each costs an old node a handshake.
-A read's timeout is a duration, where a write has [a deadline](../docs/protocol.md) on the server's clock: it only saves work, so it may start afresh on arrival.
+A read's timeout is a duration, where a write has [a deadline](../docs/internals/protocol.md) on the server's clock: it only saves work, so it may start afresh on arrival.
 
 ## Overload is not silence
 

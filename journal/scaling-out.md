@@ -4,7 +4,7 @@
 
 Nothing in the design grows with servers times ranges, and a thousand servers had run on one machine. But
 one machine has no slow member and no narrow link. So we ran equal numbers of storage nodes, cache servers
-and load generators on separate two-core machines; [scale.md](../docs/scale.md) has the method.
+and load generators on separate two-core machines; [scale.md](../docs/performance.md#on-separate-machines) has the method.
 
 ## First attempt
 

@@ -5,7 +5,7 @@
 ## The problem
 
 Everything had been tuned with 16 clients and two servers on one machine. The target has 600 clients, and so many servers that a query's keys never share a message.
-[scale.md](../docs/scale.md) has the set-up and the headlines.
+[scale.md](../docs/performance.md#on-separate-machines) has the set-up and the headlines.
 
 ## Making generators measure together
 

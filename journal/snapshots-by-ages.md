@@ -6,7 +6,7 @@ Every key was fresh, and a permission service was still wrong. A writer removed 
 One `getAll` saw her in the group with the secret shared 2 times in 35,000, and 351 times in 152,000 with one server 20 ms slower.
 
 A second, validating round would cure that and double every wait. Instead each answer says how long it has been true
-([S1 to S6](../docs/protocol.md#snapshots)).
+([S1 to S6](../docs/internals/protocol.md#snapshots)).
 
 ## The test compares pairs
 

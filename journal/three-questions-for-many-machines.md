@@ -10,7 +10,7 @@ One machine of 32 cores cannot answer these. Each names the smallest cluster tha
 | Does a fleet come back by itself from a cold start, and from the loss of a zone, at 70% of its highest load? | Killing a process there gives its cores to the survivors, and misses take cores from hits | 24 cache servers, 9 storage nodes, 3 controllers, 24 machines for clients |
 | Does the write rate grow in line from 3 to 12 storage nodes, and hold for 30 minutes through a refill? | All nodes share one disk | 12 storage nodes, 3 controllers, 8 machines for writers |
 
-[scale.md](../docs/scale.md) has the final figures. The answers are: yes but for hot keys that are rewritten; yes; and yes but for the writes of a slow machine's group.
+[scale.md](../docs/performance.md#on-separate-machines) has the final figures. The answers are: yes but for hot keys that are rewritten; yes; and yes but for the writes of a slow machine's group.
 
 ## Method
 

@@ -1,5 +1,5 @@
 /*
- * A grant that rests on a read of an absent key: rule C12 of docs/protocol.md. One key is put and
+ * A grant that rests on a read of an absent key: rule C12 of docs/internals/protocol.md. One key is put and
  * deleted while its range changes tokens and storage drops tombstones. The grant may pass its check
  * only if no put and no delete has landed since the read. Leases are in read-leases.pml.
  *

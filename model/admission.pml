@@ -1,6 +1,6 @@
 /*
  * One Raft group whose disks go back in time, and its outside witnesses: the rules of admission and
- * membership in docs/protocol.md.
+ * membership in docs/internals/protocol.md.
  *
  * There are three names, A, B and C, and four processes: the last is a second one under the name
  * DOUBLE. A process that takes no step is dead, paused or cut off. A request and its reply are one

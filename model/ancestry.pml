@@ -1,6 +1,6 @@
 /*
  * Every machine is put back to a snapshot, with no new id, and disks of the abandoned time then
- * return: the ancestry in rule G9 of docs/protocol.md. admission.pml has the rest of that rule.
+ * return: the ancestry in rule G9 of docs/internals/protocol.md. admission.pml has the rest of that rule.
  *
  * A log is the set of its terms, and a resumption leaps to any higher term that was never drawn. No
  * clock takes part. Each replica judges only its own log, and gets in or stays out by itself.

@@ -1,6 +1,6 @@
 /*
  * One range on its way from A to B, under controllers that may fall silent towards either at any
- * step: rules M6 and M7 of docs/protocol.md. B's later grants stand for those of any next owner,
+ * step: rules M6 and M7 of docs/internals/protocol.md. B's later grants stand for those of any next owner,
  * A included: a grant that comes back to A is an offer to itself. The range is one position, so
  * a position that a leader has marked (I4) is a range with a higher guard.
  *

@@ -1,6 +1,6 @@
 /*
  * A cluster that is created in the place of another, while one of the old cache servers is cut off
- * and never hears of it: rules I3, I8 and L1 of docs/protocol.md, in discrete time.
+ * and never hears of it: rules I3, I8 and L1 of docs/internals/protocol.md, in discrete time.
  *
  * The old controllers are gone before a new one leads, since it has their addresses. The old storage
  * is gone before the new one is found, which may be much later. The old lease's term is the longest,

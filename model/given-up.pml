@@ -1,6 +1,6 @@
 /*
  * A group goes on from an old copy of a disk after its witnesses were made to forget, and disks of
- * the history that was given up then return: rule G16 of docs/protocol.md.
+ * the history that was given up then return: rule G16 of docs/internals/protocol.md.
  *
  * Each history is a cluster id and the term of its last entry. A claim leaps by one or two. A disk is
  * let in if it has the cluster's id (I1) and its log reaches what the witnesses remember, which

@@ -1,5 +1,5 @@
 /*
- * A batch that comes late, twice or through another gateway: rule C13 of docs/protocol.md. Its
+ * A batch that comes late, twice or through another gateway: rule C13 of docs/internals/protocol.md. Its
  * author reads two keys, and grants both. Copies of the command reach two gateways at any time, and
  * wait there for any time, while others put and delete the keys and the range changes tokens. The
  * batch may commit only once, whole, and only if nobody has written either key since it was read.

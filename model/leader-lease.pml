@@ -1,5 +1,5 @@
 /*
- * A storage leader that answers on its lease, and one successor: rule G14 of docs/protocol.md. Three
+ * A storage leader that answers on its lease, and one successor: rule G14 of docs/internals/protocol.md. Three
  * voters: the leader, a follower, and a follower that stands for election.
  *
  * Time is counted in ticks, by timers that run down together; the margin between the lease and the

@@ -1,5 +1,5 @@
 /*
- * A cluster that is founded closed, loaded and opened: rule I9 of docs/protocol.md.
+ * A cluster that is founded closed, loaded and opened: rule I9 of docs/internals/protocol.md.
  *
  * One key, two servers and two loaders of one source. One server at a time owns the key, as the
  * other models show. The leader's messages reach a server in order, or the session breaks. The

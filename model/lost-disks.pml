@@ -1,6 +1,6 @@
 /*
  * One tablet that moves between two groups, of which one then goes on from an older log, while the
- * directory is rebuilt: rules G7 and G15 of docs/protocol.md.
+ * directory is rebuilt: rules G7 and G15 of docs/internals/protocol.md.
  *
  * Each step is one entry of one group's log. The tablet's content is the number of its last write,
  * or PARTIAL while it is being copied.

@@ -1,5 +1,5 @@
 /*
- * One write in a group of three, and who may be shown it: rule G11 of docs/protocol.md.
+ * One write in a group of three, and who may be shown it: rule G11 of docs/internals/protocol.md.
  *
  * Any voter and the controllers may be silent for any time. In the end every process dies, so that
  * only disks and the controllers' mark remember anything. One disk goes back, and any two voters

@@ -1,6 +1,6 @@
 /*
  * One key, two cache servers, the controller and storage: guards (G), leases and moves (L) and the
- * cache server (C), by the rule names of docs/protocol.md.
+ * cache server (C), by the rule names of docs/internals/protocol.md.
  *
  * Every step is one atomic action of one party. A message is a variable that its sender sets and
  * its receiver acts on at any later time or never, so all messages are delayed, reordered and lost

@@ -1,6 +1,6 @@
 /*
  * One key, its owner and a client that reads its own copy with no message: rules R1 to R4 and R6 of
- * docs/protocol.md, and the recall in a move (L6). That the owner's value is storage's latest is
+ * docs/internals/protocol.md, and the recall in a move (L6). That the owner's value is storage's latest is
  * the result of ownership.pml, and is taken for granted here.
  *
  * Time is counted in ticks, by timers that run down together; the drift margin exists to make real

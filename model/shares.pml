@@ -1,5 +1,5 @@
 /*
- * A load in pieces, by runs that overlap or stop: the loaders' side of rule I9 of docs/protocol.md.
+ * A load in pieces, by runs that overlap or stop: the loaders' side of rule I9 of docs/internals/protocol.md.
  *
  * Two pieces have one key each. Two runs each load one piece, and then try to open the cluster.
  * Storage loses writes once. With ONE_LOG it is a database, which goes back to an earlier state.

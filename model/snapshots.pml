@@ -1,5 +1,5 @@
 /*
- * One read of two keys while they are written: rules S1 to S4, S8, R9 and B1 of docs/protocol.md.
+ * One read of two keys while they are written: rules S1 to S4, S8, R9 and B1 of docs/internals/protocol.md.
  * That an entry is storage's latest is the result of ownership.pml, and that a leased copy is, of
  * read-leases.pml. Both are taken for granted here.
  *

@@ -1,7 +1,7 @@
 /*
  * As in ancestry.pml, every machine is put back to a snapshot, and disks of the abandoned time
  * return. Here the witnesses may be from either time, so the model has none: each replica is a
- * witness itself, by the reminders of rule G9 in docs/protocol.md.
+ * witness itself, by the reminders of rule G9 in docs/internals/protocol.md.
  *
  * A log is the set of its eras, and separately the set of its writes, which no rule may look at.
  * A replica's mark is the last era in which it knows of an acknowledged entry.

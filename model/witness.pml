@@ -1,6 +1,6 @@
 /*
  * Two cache servers, and controllers whose state can go back in time: rules I4 to I7 and L12 of
- * docs/protocol.md. At any moment the controllers may be replaced by an earlier copy. They cannot
+ * docs/internals/protocol.md. At any moment the controllers may be replaced by an earlier copy. They cannot
  * tell; only storage's guards show it. Servers live on, and hear what they hear.
  *
  * By default there is one position, and the controllers may also be wiped and recovered. With

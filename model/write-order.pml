@@ -1,5 +1,5 @@
 /*
- * One write that stalls, and a later write of the same key: rules C10 and C11 of docs/protocol.md.
+ * One write that stalls, and a later write of the same key: rules C10 and C11 of docs/internals/protocol.md.
  * The two take different links to one owner, so they arrive in any order, or never. A relay is only a
  * longer link. Moves are in ownership.pml.
  *

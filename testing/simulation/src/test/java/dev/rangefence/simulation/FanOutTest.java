@@ -117,7 +117,7 @@ class FanOutTest {
   }
 
   /**
-   * Gives the figures of docs/scale.md, in five minutes and 5 GB of heap. The first 10 s fill the
+   * Gives the figures for a large fleet in five minutes and 5 GB of heap. The first 10 s fill the
    * clients.
    */
   @Test

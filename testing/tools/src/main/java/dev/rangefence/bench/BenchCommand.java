@@ -294,7 +294,7 @@ public final class BenchCommand implements Callable<Integer> {
   static void requireInstalled(Contender peer) {
     require(
         peer.installed.getAsBoolean(),
-        peer + " is not installed, or not on the PATH; docs/benchmarks.md says how to get it");
+        peer + " is not installed, or not on the PATH; docs/internals/benchmarks.md says more");
   }
 
   static void require(boolean condition, String problem) {
