@@ -304,6 +304,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Which rule explains each miss of the read path](what-explains-the-misses.md) | Record |
 | [Figures, by release](figures-by-release.md) | Partly shipped |
 | [Release 0.3.2 under the new benchmarks](figures-of-release-0.3.2.md) | Record |
+| [Figures on the way to 0.4.0](figures-on-the-way-to-0.4.0.md) | Record |
 | [What the fixes after 7c8a25b4 cost in speed](what-the-fixes-cost.md) | Record |
 
 ## Many machines
