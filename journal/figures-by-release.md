@@ -218,7 +218,7 @@ Old and new alternated, and each run started afresh. memcached ran straight afte
 | Begun late, % of queries | 16; 6.3; 31 | 25; 13; 24 | 6.9; 7.0; 13 |
 | Time that the host stole, % | 0.013; 0.0078; 0.21 | 0.0062; 0.0062; 0.019 | 0.0031; 0.0031; 0.0062 |
 
-The shares of 0.3.0's queries that were slow, in percent, by [where their time went](../docs/client.md#slow-queries). Misses were under 0.01%.
+The shares of 0.3.0's queries that were slow, in percent, by [where their time went](../docs/internals/advanced.md#slow-queries). Misses were under 0.01%.
 
 | | Client | Server | Reply | Write | Ownership | Second round |
 |---|---|---|---|---|---|---|
