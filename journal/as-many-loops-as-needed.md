@@ -31,7 +31,7 @@ The load is judged by the loops' CPU time. A queue's length would also grow when
 | The same load on a very busy host, one run: p99, ms | 31 | 16 |
 | Flooded from one thread, with TLS and two servers, two runs: queries/s | 20,600; 24,800 | 36,400; 43,200 |
 
-In the last row the two servers' cores were full, and the client had four. Ten times the customer's rate is 41,000 queries a second, but on 100 servers a query is more messages, and we had no machine for that.
+In the last row the two servers' cores were full, and the client had four. Ten times one application server's rate is 41,000 queries a second, but on 100 servers a query is more messages, and we had no machine for that.
 
 A lane that is out of use keeps its thread and its connections, and lets its leases lapse. Waiting in one lane's callback for another lane's future is not detected.
 

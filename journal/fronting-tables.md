@@ -49,7 +49,7 @@ A partitioned table's query is now planned each time. `DdlTest` holds that momen
 
 Another bug was ours: a relay whose session outlived `remove` and `add` unmasked keys with the old secret, dropped nonsense, and acknowledged. We found it by reading, after `verify front` had passed.
 
-An independent tester found one more kind, by reasoning; its 27 minutes of random faults had found none. DDL that left the shape as it was took no lock, and a table with a problem has no shape.
+Another model, testing it, found one more kind, by reasoning; its 27 minutes of random faults had found none. DDL that left the shape as it was took no lock, and a table with a problem has no shape.
 So one transaction could disable a trigger of a table whose schema had been renamed away, a second could rename the schema back, and the table returned to memory before the first committed. Reads were then stale until the next lease, 0.4 s later.
 Giving such tables a shape would have left the same race with `front add`. Now no generation opens while any DDL transaction is open. The price is that a forgotten one keeps an emptied cache empty.
 

@@ -104,7 +104,7 @@ It may end with either now. A further `put` on the idle cluster must end with 4,
 ## Results at adeb2798
 
 Each full run had an 8-core virtual machine at a load average of 15 to 42, and began on data of 3da36f2. Times include starting a command, which took 2 to 4 s, so they confirm only the limit of 30 s.
-No bug was planted in the system to prove this round's additions, only in the checker's tests.
+No bug was planted in the system to prove these additions, only in the checker's tests.
 
 | Full run | Replicated | PostgreSQL |
 |---|---|---|

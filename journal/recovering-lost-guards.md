@@ -19,7 +19,7 @@ The first refused write made its server ask for a token for each of its 1,700 ra
 |---|---|
 | All at once, as it was | A write's wait grows with the number of ranges |
 | Only when a write comes | Least work. But a range without a guard cannot renew its lease from storage (L10) or hand its entries over (M1), so it would be a trap for the next fault. Not built |
-| **A range with a write at once, the others 640 a second** | The work is the same, and out of the write's way. A server of the customer's size is whole again in a second |
+| **A range with a write at once, the others 640 a second** | The work is the same, and out of the write's way. A server of the target fleet's size is whole again in a second |
 
 In `ScaleTest`, a write now goes ahead after fewer than 200 of its server's 6,700 ranges have been guarded again.
 

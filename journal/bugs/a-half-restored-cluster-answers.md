@@ -65,7 +65,7 @@ It wrote the restored part, and said that only the lost group's keys were missin
 
 ## Two gaps around a recovery
 
-The author of the last fix listed both, and a story showed each.
+The model that wrote the last fix listed both, and a story showed each.
 
 - **The hidden key was lost with its storage group.** Rebuilt controllers then opened the cluster, and keys of healthy groups that were not yet restored read as absent. There are now 64 such keys, and any one of them counts.
   One for each group would be exact, but tablets move, and the command would have to know the store.

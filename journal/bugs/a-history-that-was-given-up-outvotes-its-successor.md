@@ -25,7 +25,7 @@ The journal's entry on old copies had named this hazard, and we believed that th
 A claim's term is at least the seconds since 1970, times 2^30. That rises by a leap a second, and a group does not restart as often. So a later history has the higher term, whatever was forgotten,
 and the rules that exist do the rest: old disks wait for newer data, and step 2 picks the right log. A new group still starts low. `admission.pml` draws boot numbers in any order, so nothing that it shows rests on the clock.
 
-The same tester found that after two recoveries an old copy was refused in half of its groups. Both lineages had been drawn from one, so their numbers did not show which was later, as we had claimed.
+The same model found that after two recoveries an old copy was refused in half of its groups. Both lineages had been drawn from one, so their numbers did not show which was later, as we had claimed.
 Now the numbers show only that they are related, and the terms show the order.
 
 ## Tests

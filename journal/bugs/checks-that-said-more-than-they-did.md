@@ -1,6 +1,6 @@
 # The outage checker and the surge checked less than they said
 
-Found by a review of the release.
+Found by a model's review of the release.
 
 `Outage` blamed a fault only for failures that began within 12 s of it. A key that is seldom used could fail 20 s after a fault, stay out until 45 s, and pass. A fault is now blamed for the promise's own 30 s.
 `CheckersTest.aKeyThatIsSeldomUsedGetsNoMoreTime` fails without that.

@@ -1,6 +1,6 @@
 # A gateway that reached no server said that it was up
 
-Found by a model that tested the gateway. The expired certificate was found by a review.
+Found by a model that tested the gateway. The expired certificate was found by a model's review.
 
 With its only cache server killed, every `GET` failed for 40 s, and `/health` answered 200. The check asked only until its first success.
 

@@ -2,7 +2,7 @@
 
 **Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
 
-Found by a review, which set the README's "no write is applied twice" beside the gateway's warning. It is fixed only where it can be recognised.
+Found by a model's review, which set the README's "no write is applied twice" beside the gateway's warning. It is fixed only where it can be recognised.
 
 Lettuce and ioredis send a command again when its connection breaks before the reply. If the first was applied, and somebody revoked in between, the second brings the grant back.
 

@@ -32,7 +32,7 @@ A failed `WATCH` is now forgotten once the client has had the error and either w
 
 ## A `DEL` of nothing broke a watch
 
-Listed by a review. A batch's delete always leaves a tombstone, which raises the key's stamp, so the watcher of an absent key got null where Redis commits.
+Listed by a model's review. A batch's delete always leaves a tombstone, which raises the key's stamp, so the watcher of an absent key got null where Redis commits.
 The owner cannot just drop such deletes, since in Java they fence a late first grant. Reading each key first would fetch values only to delete them.
 So the gateway checks that each has a value. If one has none, it asks the owner about all of them by checks alone, and commits again with those only checked. Keys past a batch's 1,024 checks are still deleted blindly.
 

@@ -1,6 +1,6 @@
 # Two tests checked less than they said
 
-Found by a review of the release.
+Found by a model's review of the release.
 
 `GatewayIT` gave a 4 MiB value five tries to be stored, and five to be read. It now has one of each.
 

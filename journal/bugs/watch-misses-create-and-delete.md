@@ -1,6 +1,6 @@
 # `WATCH` missed a key that was created and deleted again
 
-Found by a review of the manual, which excused it. Redis fails such a transaction.
+Found by a model's review of the manual, which excused it. Redis fails such a transaction.
 
 Every key with no value has the version 0, and a watch compared versions. So a grant that watched an absent key went through after somebody else had granted and then revoked by deleting.
 
