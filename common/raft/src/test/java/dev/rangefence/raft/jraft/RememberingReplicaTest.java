@@ -4,51 +4,125 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Witnesses;
+import dev.rangefence.raft.admission.Boot;
+import dev.rangefence.raft.admission.Roster;
+import dev.rangefence.raft.admission.RosterFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** G9 on real files, when the witnesses of an abandoned history return with two of its disks. */
+/**
+ * G9 on real files, when the witnesses of an abandoned history return with two of its disks. Boot
+ * numbers rise by random steps, so each test holds one order of the two histories' numbers.
+ */
 class RememberingReplicaTest {
   private record Moment(List<Path> disks, Witnesses.Answer witness) {}
+
+  /** The keeper is down with the later history, and the others run with the abandoned one. */
+  private record Split(TestNode keeper, List<TestNode> returning, String abandonedLine) {}
 
   @Test
   void itIsNotOverwrittenAndStopsTheGroupUntilItIsEmptied(@TempDir Path root) throws IOException {
     try (TestGroup group = new TestGroup(root)) {
-      writeAndTell(group);
-      Moment snapshot = stop(group);
-      start(group.nodes);
-      writeAndTell(group);
-      List<String> abandonedLines = List.copyOf(group.acknowledged);
-      Moment abandoned = stop(group);
-      goBack(group, snapshot, group.nodes);
-      writeAndTell(group);
-      TestNode keeper = group.nodes.getLast();
-      List<TestNode> returning = group.others(keeper);
+      stopAtTheKeeperAndEmptyIt(group, split(group));
 
-      stop(group);
-      goBack(group, abandoned, returning);
-      group.acknowledged.retainAll(abandonedLines);
-      group.write(5, 10);
-      keeper.startOnTheSamePort();
-
-      group.await(
-          "both to stop",
-          () ->
-              returning.stream()
-                  .allMatch(it -> String.valueOf(it.trouble()).contains("node-3 are from two")));
-      group.assertNobodyLeads();
-      assertThat(keeper.diary.lines).doesNotContain(abandonedLines.getLast());
-
-      keeper.wipe();
-      keeper.startOnTheSamePort();
       group.write(5, 10);
       group.awaitAgreement();
     }
+  }
+
+  @Test
+  void ifItKnowsALaterStartOfAPeerTheLedgersMustGoToo(@TempDir Path root) throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      Split split = split(group);
+      TestNode peer = split.returning().getFirst();
+      teach(split.keeper(), new Boot(peer.name, ownBoot(peer) + 1));
+      stopAtTheKeeperAndEmptyIt(group, split);
+
+      awaitTrouble(group, split.returning(), "empty or outdated disks: node-1, node-3");
+      group.assertNobodyLeads();
+
+      group.nodes.forEach(TestNode::kill);
+      for (TestNode node : group.nodes) {
+        Files.deleteIfExists(node.file("ledger"));
+      }
+      start(group.nodes);
+      group.write(5, 10);
+      group.awaitAgreement();
+    }
+  }
+
+  private static Split split(TestGroup group) throws IOException {
+    writeAndTell(group);
+    Moment snapshot = stop(group);
+    start(group.nodes);
+    writeAndTell(group);
+    List<String> abandonedLines = List.copyOf(group.acknowledged);
+    Moment abandoned = stop(group);
+    goBack(group, snapshot, group.nodes);
+    writeAndTell(group);
+    TestNode keeper = group.nodes.getLast();
+    List<TestNode> returning = group.others(keeper);
+
+    stop(group);
+    long latestBoot = rosterOf(keeper).boots().stream().mapToLong(Boot::number).max().orElseThrow();
+    goBack(group, abandoned, returning);
+    group.acknowledged.retainAll(abandonedLines);
+    group.write(5, 10);
+    while (Math.min(ownBoot(returning.getFirst()), ownBoot(returning.getLast())) <= latestBoot) {
+      returning.forEach(TestNode::kill);
+      start(returning);
+      group.write(5, 10);
+    }
+    return new Split(keeper, returning, abandonedLines.getLast());
+  }
+
+  private static void stopAtTheKeeperAndEmptyIt(TestGroup group, Split split) throws IOException {
+    TestNode keeper = split.keeper();
+    keeper.startOnTheSamePort();
+
+    awaitTrouble(group, split.returning(), "node-3 are from two");
+    group.assertNobodyLeads();
+    assertThat(keeper.diary.lines).doesNotContain(split.abandonedLine());
+
+    keeper.wipe();
+    keeper.startOnTheSamePort();
+  }
+
+  private static void awaitTrouble(TestGroup group, List<TestNode> nodes, String words) {
+    group.await(
+        words, () -> nodes.stream().allMatch(it -> String.valueOf(it.trouble()).contains(words)));
+  }
+
+  private static Roster.Image rosterOf(TestNode node) throws IOException {
+    return new RosterFile(node.file("")).readAs(node.member);
+  }
+
+  private static long ownBoot(TestNode node) throws IOException {
+    return rosterOf(node).boots().stream()
+        .filter(boot -> boot.name().equals(node.name))
+        .findAny()
+        .orElseThrow()
+        .number();
+  }
+
+  private static void teach(TestNode node, Boot boot) throws IOException {
+    Roster.Image old = rosterOf(node);
+    new RosterFile(node.file(""))
+        .write(
+            new Roster.Image(
+                old.node(),
+                old.address(),
+                old.lineage(),
+                old.disk(),
+                old.boots().stream().map(it -> it.name().equals(boot.name()) ? boot : it).toList(),
+                old.founders(),
+                old.peers()));
   }
 
   private static void writeAndTell(TestGroup group) {
