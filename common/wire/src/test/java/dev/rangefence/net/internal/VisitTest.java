@@ -120,12 +120,16 @@ class VisitTest {
 
   private void visit(Runnable task) {
     settle();
-    boolean visited =
-        loop.tryVisit(() -> {
-          task.run();
-          return loop.inLoop();
-        });
-    assertThat(visited).isTrue();
+    CompletableFuture<Boolean> inLoop = new CompletableFuture<>();
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    // A visit is rightly refused while the loop's thread is still inside.
+    while (!inLoop.isDone() && System.nanoTime() - end < 0) {
+      loop.tryVisit(() -> {
+        task.run();
+        return inLoop.complete(loop.inLoop());
+      });
+    }
+    assertThat(inLoop).isCompletedWithValue(true);
   }
 
   /** Lets the loop's thread finish its tasks and fall asleep, unless it is held. */
