@@ -75,3 +75,17 @@ They and `CrashIT` keep a cluster under load, and get eight cores, which was the
 
 Ruff checks the Python, Biome the JavaScript, and the C compiler the one file of C. Ruff found two harmless things in the audit. Its formatter and its demand for annotations leave the audit out.
 SQL has no linter: nearly all of ours is in the bodies of PL/pgSQL functions, which PostgreSQL's tests run. Biome cannot parse our two pages of HTML, so the timeline's script is not linted.
+
+## Luck in tests
+
+A run on another machine failed one test of 3,013, on a commit that had passed here. No core was busy. `RememberingReplicaTest` lets two histories meet, and assumed that one had the higher boot numbers.
+Those follow the clock, but rise by random steps of one or two seconds' worth, and the whole test takes ten seconds. In the other order a peer is shown to be outdated, and the group waits for the manual's next step, as it should.
+Our first guess, from the words "waited in vain for a leader", was a slow election. The test now holds each order in turn, and the second gives that very message.
+
+A pass says little about a test that draws unseeded numbers, so we read each new test on real threads for what it assumes, and repeated the short ones on a machine with a load of over 100. Repeating found nothing. Reading found three more:
+
+| Test | What it left to luck | Now |
+|---|---|---|
+| `TwoHistoriesIT` | The same order, and that a follower stores a position before it is killed | It waits for both |
+| `VisitTest` | That a loop's thread is asleep after 100 ms | A refused visit is tried again |
+| `FrontControlsIT` | A control had to see a torn read, and saw 3. About one run in twenty would have seen none | It saw 58 |
