@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.Request;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,25 +48,42 @@ class StallTest {
   @Test
   void whileMostServersAreBehindALateOwnerIsWaitedFor() {
     cluster.loopDelayNanos = ofMillis(60).toNanos();
-    readFromEach();
+    readFromEach(ofMillis(900));
+    readFromEach(Duration.ZERO);
+    int before = keysAtBackups();
     cluster.process("a").pause();
     for (int i = 0; i < 1500; i++) {
       reads.add(client.getAsync(Key.of("k" + i)));
       cluster.world.runFor(ofMillis(1));
     }
 
-    assertThat(keysAtBackups()).as("hedged keys").isLessThan(100);
+    assertThat(keysAtBackups() - before).as("hedged keys").isLessThan(100);
     cluster.world.runFor(ofMillis(700));
     assertThat(reads).allMatch(read -> read.isDone() && !read.isCompletedExceptionally());
   }
 
-  /** Leaves all keys with the first server. */
-  private void readFromEach() {
+  @Test
+  void whileMostServersAreBehindAPausedOwnersReadsStillResumeIn250Ms() {
+    cluster.loopDelayNanos = ofMillis(60).toNanos();
+    readFromEach(ofMillis(60));
+    cluster.process("a").pause();
+    CompletableFuture<?> read = client.getAsync(Key.of("k"));
+
+    cluster.world.runFor(ofMillis(250));
+    assertThat(read).isCompleted();
+  }
+
+  /** Each server is so {@code late} with its answers. Leaves all keys with the first. */
+  private void readFromEach(Duration late) {
     for (int i = SERVERS.size() - 1; i >= 0; i--) {
       cluster.moveAllTo(SERVERS.get(i));
-      for (int read = 0; read < 2; read++) {
-        cluster.world.runFor(ofMillis(500));
-        cluster.world.await(client.getAsync(Key.of("k")));
+      for (Duration pause : List.of(Duration.ZERO, late)) {
+        cluster.world.runFor(ofMillis(100));
+        cluster.process(SERVERS.get(i)).pause();
+        CompletableFuture<?> answer = client.getAsync(Key.of("k"));
+        cluster.world.runFor(pause);
+        cluster.process(SERVERS.get(i)).resume();
+        cluster.world.await(answer);
       }
     }
   }

@@ -291,6 +291,7 @@ public final class Connection implements Receiver<CacheMessage> {
       window.startSlowly();
     }
     problem = null;
+    tellIfLate();
     detector.restart();
     ping(); // For the time, which a write will need.
     onWritable();
@@ -395,7 +396,14 @@ public final class Connection implements Receiver<CacheMessage> {
     }
   }
 
+  private void tellIfLate() {
+    if (detector.isLate()) {
+      listener.onLateReply(this, detector.quietNanos());
+    }
+  }
+
   private void onReply(long callNumber, Reply reply) {
+    tellIfLate();
     detector.onReply();
     if (problem != null) {
       problem = null;
@@ -419,7 +427,7 @@ public final class Connection implements Receiver<CacheMessage> {
       call.queuedNanos = transits.queuedNanos(call.trace, call.sentNanos);
       window.countAnswers(answers.answers().size(), answers.simultaneous());
       if (window.serverIsBehind(Trace.loopDelayNanos(call.trace))) {
-        listener.onFarBehind(this);
+        listener.onFarBehind(this, Trace.loopDelayNanos(call.trace));
       }
       if (answers.simultaneous()) {
         spacing.asked(Trace.spacingNanos(call.trace), call.fastestNanos);
@@ -472,7 +480,7 @@ public final class Connection implements Receiver<CacheMessage> {
     }
     if (detector.isDead()) {
       close(Closure.lost("the server does not answer"));
-    } else if (detector.isOverdue(listener.isPatient()) && problem == null) {
+    } else if (problem == null && detector.isOverdue(listener)) {
       if (!detector.mayBeTransferring()) {
         fallSilent();
       } else if (detector.fallMute()) {

@@ -1,6 +1,7 @@
 package dev.rangefence.client.links;
 
 import dev.rangefence.protocol.map.MapUpdate;
+import java.util.OptionalLong;
 
 /** What a connection tells the rest of the client. */
 public interface ConnectionListener {
@@ -30,10 +31,13 @@ public interface ConnectionListener {
   void onBusy(Connection connection);
 
   /** Its server says that its loop is far behind. */
-  default void onFarBehind(Connection connection) {}
+  default void onFarBehind(Connection connection, long delayNanos) {}
 
-  /** Whether a server gets longer than usual before it counts as silent. */
-  default boolean isPatient() {
-    return false;
+  /** Its server has answered, after saying nothing for so long. */
+  default void onLateReply(Connection connection, long quietNanos) {}
+
+  /** For how long a shortage of CPU keeps the servers quiet, if most of them have one. */
+  default OptionalLong commonQuietNanos() {
+    return OptionalLong.empty();
   }
 }

@@ -3,6 +3,7 @@ package dev.rangefence.client.links;
 import dev.rangefence.client.operations.Ticker;
 import dev.rangefence.core.internal.Limits;
 import java.util.Collection;
+import java.util.OptionalLong;
 
 /**
  * Judges whether the server of one {@link Connection} answers.
@@ -67,8 +68,27 @@ final class FailureDetector {
     return 2L * quietTicks > silentTicks() && !mayBeTransferring();
   }
 
-  boolean isOverdue(boolean patient) {
-    return quietTicks >= Math.max(silentTicks(), patient ? PATIENT_TICKS : 0);
+  /** Whether it has been quiet for at least one whole tick. */
+  boolean isLate() {
+    return quietTicks > 1;
+  }
+
+  long quietNanos() {
+    return quietTicks * Ticker.TICK_NANOS;
+  }
+
+  /**
+   * While most servers are short of CPU, each is judged by the others. One that is quiet for twice
+   * as long as they have been is not merely starved.
+   */
+  boolean isOverdue(ConnectionListener others) {
+    if (quietTicks < SILENT_TICKS + 2 * window.fastestReplyNanos() / Ticker.TICK_NANOS) {
+      return false;
+    }
+    OptionalLong commonNanos = others.commonQuietNanos();
+    return commonNanos.isPresent()
+        ? quietTicks >= PATIENT_TICKS || quietNanos() >= 2 * commonNanos.getAsLong()
+        : quietTicks >= silentTicks();
   }
 
   boolean isDead() {

@@ -5,6 +5,7 @@ import dev.rangefence.core.time.Clock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -38,6 +39,7 @@ public final class Outages {
 
   private final RecentServers slow;
   private final RecentServers behind;
+  private final RecentDelays delays;
 
   private int few = FEW;
   private int half = FEW;
@@ -46,6 +48,7 @@ public final class Outages {
     this.clock = clock;
     this.slow = new RecentServers(clock, SLOW_MEMORY);
     this.behind = new RecentServers(clock, BEHIND_MEMORY);
+    this.delays = new RecentDelays(clock, SLOW_MEMORY);
   }
 
   /**
@@ -74,8 +77,13 @@ public final class Outages {
     slow.add(owner);
   }
 
-  void onFarBehind(Address server) {
+  void onFarBehind(Address server, long delayNanos) {
+    delays.add(server, delayNanos);
     behind.add(server);
+  }
+
+  void onLateReply(Address server, long quietNanos) {
+    delays.add(server, quietNanos);
   }
 
   void onReached(Address server) {
@@ -84,6 +92,7 @@ public final class Outages {
 
   void onServersChanged(Set<Address> known) {
     open.keySet().retainAll(known);
+    delays.forgetOld();
     few = Math.max(FEW, known.size() / SERVERS_PER_LATE_ONE);
     half = Math.max(FEW, known.size() / 2);
   }
@@ -99,5 +108,10 @@ public final class Outages {
    */
   public boolean areMostBehind() {
     return behind.count() > half;
+  }
+
+  /** While most servers are behind, for how long those that do answer have lately said nothing. */
+  OptionalLong commonQuietNanos() {
+    return areMostBehind() ? OptionalLong.of(delays.secondLongestNanos()) : OptionalLong.empty();
   }
 }

@@ -21,6 +21,7 @@ import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -254,13 +255,18 @@ public final class Router implements ConnectionListener {
   }
 
   @Override
-  public void onFarBehind(Connection connection) {
-    outages.onFarBehind(connection.address());
+  public void onFarBehind(Connection connection, long delayNanos) {
+    outages.onFarBehind(connection.address(), delayNanos);
   }
 
   @Override
-  public boolean isPatient() {
-    return outages.areMostBehind();
+  public void onLateReply(Connection connection, long quietNanos) {
+    outages.onLateReply(connection.address(), quietNanos);
+  }
+
+  @Override
+  public OptionalLong commonQuietNanos() {
+    return outages.commonQuietNanos();
   }
 
   @Override
