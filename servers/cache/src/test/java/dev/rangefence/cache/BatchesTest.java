@@ -148,12 +148,16 @@ final class BatchesTest extends Story {
   @Test
   void batchesThatOnlyCheckTheSameKeyCommitSideBySide() {
     committed(client.put(SCHEMA, "exists"));
+    // The window of writes starts small, and a burst widens it.
+    IntStream.range(0, 60).forEach(i -> client.put("burst" + i, "v"));
+    settle();
+    long before = a.cache().count(Count.STORAGE_WRITES);
     a.stores().writes.shut();
 
     IntStream.range(0, 20).forEach(i -> send(createTable("t" + i)));
     settle();
 
-    assertThat(a.cache().count(Count.STORAGE_WRITES)).isEqualTo(21);
+    assertThat(a.cache().count(Count.STORAGE_WRITES)).isEqualTo(before + 20);
   }
 
   @Test

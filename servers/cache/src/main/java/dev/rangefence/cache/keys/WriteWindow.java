@@ -11,8 +11,10 @@ import java.util.TreeSet;
  * window keeps storage's own queue short, since a write can neither pass others there nor be
  * refused for certain. Here the senders take turns. From any thread.
  *
- * <p>The window halves for each 10 ms by which answers take longer than 1.5 times the base delay.
- * So all servers get equal shares, and a larger fleet adds little to storage's queue.
+ * <p>The window halves for every few milliseconds by which answers take longer than both 47 ms and
+ * 1.5 times the base delay. So all servers get equal shares, and a larger fleet adds little to
+ * storage's queue. It starts small and grows only by answers, since a flood fills all of a fleet's
+ * windows at once.
  *
  * <p>The delay need not be the writes' doing. So a few are let through whatever the window's size,
  * until one has waited in vain. And a delay that outlasts the smallest window becomes the base.
@@ -27,15 +29,21 @@ final class WriteWindow {
   private static final long MIN_BYTES = 2 << 10;
 
   /** Only a window that is full grows beyond this. */
-  private static final long FIRST_BYTES = 32 << 10;
+  private static final long FIRST_BYTES = 8 << 10;
 
   private static final long MAX_BYTES = 8 << 20;
-  private static final double HALVING_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A queue this short costs little, and lets storage commit large batches. */
+  private static final double FREE_NANOS = Duration.ofMillis(47).toNanos();
+
+  private static final double MIN_HALVING_NANOS = Duration.ofMillis(3).toNanos();
+  private static final double MAX_HALVING_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Below 32 KiB it falls gently. Starved storage is this slow however few writes it gets. */
-  private static final long STEEP_NANOS = Duration.ofMillis(80).toNanos();
+  private static final int STEEP_HALVINGS = 8;
 
-  private static final double SLOW_HALVING_NANOS = Duration.ofMillis(50).toNanos();
+  private static final double SLOW_HALVING_NANOS = Duration.ofMillis(30).toNanos();
+  private static final int FIRST_WRITES = 2;
   private static final int FEW_WRITES = 32;
   private static final long FEW_BYTES = 512 << 10;
 
@@ -63,6 +71,9 @@ final class WriteWindow {
   private double limitBytes = FIRST_BYTES;
   private long openBytes;
   private int openWrites;
+
+  /** How many pass whatever their bytes. Commits earn more, so a fleet cannot outrun storage. */
+  private int fewWrites = FIRST_WRITES;
 
   /** What a write takes with no queue. A distant or slow disk is no reason to send fewer. */
   private long baseNanos;
@@ -113,7 +124,10 @@ final class WriteWindow {
   synchronized Sent send(long cost, long nowNanos) {
     fullNanos = wasFull ? nowNanos : fullNanos;
     wasFull = false;
-    refusing &= nowNanos - fullNanos < CALM_NANOS;
+    if (nowNanos - fullNanos >= CALM_NANOS) {
+      refusing = false;
+      fewWrites = FIRST_WRITES;
+    }
     boolean least = refusing && limitBytes <= MIN_BYTES;
     crowdedNanos = full && !least ? nowNanos : crowdedNanos;
     boolean calm = (least || openBytes <= IDLE_BYTES) && nowNanos - crowdedNanos >= CALM_NANOS;
@@ -127,10 +141,10 @@ final class WriteWindow {
     long bytes = sent.bytes;
     if (committed) {
       commits++;
+      fewWrites = Math.min(FEW_WRITES, full ? fewWrites + 1 : fewWrites);
       baseNanos = Math.min(sent.sample ? MAX_BASE_NANOS : baseNanos, tookNanos);
     }
-    long queuedNanos = Math.max(0, tookNanos - baseNanos * 3 / 2);
-    double fittingBytes = fittingBytes(queuedNanos);
+    double fittingBytes = fittingBytes(tookNanos);
     if (fittingBytes < limitBytes || full || limitBytes < FIRST_BYTES) {
       double perRound = Math.clamp(StrictMath.pow(fittingBytes / limitBytes, STEP), 0.5, 2);
       double rounds = (double) bytes / openBytes;
@@ -139,9 +153,11 @@ final class WriteWindow {
     count(-1, -bytes);
   }
 
-  private static double fittingBytes(long queuedNanos) {
-    long steepNanos = Math.min(queuedNanos, STEEP_NANOS);
-    double halvings = steepNanos / HALVING_NANOS + (queuedNanos - steepNanos) / SLOW_HALVING_NANOS;
+  private double fittingBytes(long tookNanos) {
+    double queuedNanos = Math.max(0, tookNanos - Math.max(FREE_NANOS, baseNanos * 1.5));
+    double halvingNanos = Math.clamp(baseNanos / 3.0, MIN_HALVING_NANOS, MAX_HALVING_NANOS);
+    double steepNanos = Math.min(queuedNanos, STEEP_HALVINGS * halvingNanos);
+    double halvings = steepNanos / halvingNanos + (queuedNanos - steepNanos) / SLOW_HALVING_NANOS;
     return MAX_BYTES * StrictMath.pow(0.5, halvings);
   }
 
@@ -164,7 +180,7 @@ final class WriteWindow {
 
   private boolean hasRoom(double headroom) {
     return openBytes < limitBytes * headroom
-        || (!refusing && openWrites < FEW_WRITES * headroom && openBytes < FEW_BYTES * headroom);
+        || (!refusing && openWrites < fewWrites * headroom && openBytes < FEW_BYTES * headroom);
   }
 
   /** A wait for room would double a light writer's time, and its few writes add little. */

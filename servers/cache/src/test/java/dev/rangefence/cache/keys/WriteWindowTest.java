@@ -35,9 +35,18 @@ final class WriteWindowTest {
 
   @Test
   void aFloodKeepsStorageBusyAndItsQueueShort() {
-    assertThat(flood(ahead -> MILLISECOND * ahead / 4)).isBetween(150, 400);
+    assertThat(flood(ahead -> MILLISECOND * ahead / 4)).isBetween(200, 400);
     assertThat(flood(ahead -> MILLISECOND * ahead)).isBetween(50, 100);
-    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isBetween(800, 4000);
+    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isBetween(2000, 4000);
+  }
+
+  @Test
+  void aFloodSendsLittleUntilStorageHasAnswered() {
+    while (!window.isFull()) {
+      out.add(new Out(window.send(COST, 0), 0));
+    }
+
+    assertThat(out).hasSizeBetween(2, 8);
   }
 
   /** After a first quick round, each takes 600 ms. Returns how many writes the last one held. */
@@ -65,8 +74,9 @@ final class WriteWindowTest {
 
   @Test
   void aSurplusClosesItFurtherOnlyWhileThatMayHelp() {
-    assertThat(slowRounds(7, COST, true)).isLessThan(5);
-    assertThat(slowRounds(25, COST, true)).isGreaterThan(30);
+    assertThat(slowRounds(3, COST, true)).isLessThan(5);
+    assertThat(slowRounds(3, COST, true)).as("nearly 2 s later").isLessThan(5);
+    assertThat(slowRounds(26, COST, true)).isGreaterThan(30);
   }
 
   @Test
