@@ -290,6 +290,26 @@ final class StorageStoriesTest {
   }
 
   @Test
+  void whileTheQueueOfWritesStandsANewOneIsRefusedAtOnce() {
+    Version version = Version.of(storage.up().own(), 1);
+    FakeGroup group = storage.raft.group(Group.nameOf(storage.tabletOf(KEY).group()));
+    group.holdCommits(true);
+    for (int i = 0; i < 8; i++) {
+      Key key = Key.of("{door}" + i);
+      storage.call(store -> store.write(key, version, OPEN));
+      world.runFor(Duration.ofMillis(10));
+    }
+    world.runFor(Duration.ofMillis(600));
+
+    CompletableFuture<WriteResult> late = storage.call(store -> store.write(KEY, version, OPEN));
+    world.runFor(Duration.ofMillis(20));
+
+    assertThat(late).isCompletedWithValue(new WriteResult.Refused(WriteResult.Reason.OVERLOADED));
+    group.holdCommits(false);
+    assertThat(storage.read(KEY)).isEqualTo(Stored.ABSENT);
+  }
+
+  @Test
   void writesWaitInTheStoreForASlowLinkAndAreRefusedRatherThanLeftInDoubt() {
     Token token = storage.up().own();
     world.wires().delay("cache-1", storage.leaderOf(KEY), Duration.ofMillis(2500));

@@ -158,7 +158,10 @@ final class GroupChannel implements LeaderSearch.Listener {
     long waitNanos = inFlight.isEmpty() ? 0 : now - inFlight.values().iterator().next().sentNanos();
     boolean slow = waitNanos > SLOW_NANOS;
     if (slow) {
-      lane.doubt();
+      // Each doubt costs the leader a probe from each loop of the fleet.
+      if (waitNanos >= OWN_SILENCE_NANOS || isSilent(waitNanos, now)) {
+        lane.doubt();
+      }
       reviewAttempts(now);
     }
     LeaderPath leader = search.leader();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * since followers go on naming a leader that is paused or cut off. The higher term wins.
  *
  * <p>A leader that its followers hear but this process does not is never replaced. So once no
- * leader has been heard for a second, the question is also relayed through each member, and
+ * leader has been heard for a second, the question is also relayed through each follower, and
  * requests take whichever path brings an answer (G12). The direct path wins again once it works
  * steadily.
  */
@@ -96,10 +96,7 @@ final class LeaderSearch {
     expectAnswer();
     boolean relayToo = relaying || isSilent();
     for (Address member : Stream.concat(listed.stream(), reported.stream()).toList()) {
-      ask(new LeaderPath(member, false));
-      if (relayToo) {
-        ask(new LeaderPath(member, true));
-      }
+      ask(new LeaderPath(member, false), relayToo);
     }
   }
 
@@ -118,7 +115,8 @@ final class LeaderSearch {
     return unansweredSinceNanos != null && clock.nanos() - unansweredSinceNanos >= SILENCE_NANOS;
   }
 
-  private void ask(LeaderPath path) {
+  /** Only a member that answers is asked to relay. An overloaded one would fall further behind. */
+  private void ask(LeaderPath path, boolean thenRelay) {
     if (asking.add(path)) {
       caller
           .call(path.member(), path.wrap(new ToGroup(group, new WhoLeads(promisedTerm()))), TIMEOUT)
@@ -130,6 +128,9 @@ final class LeaderSearch {
             }
             if (reply instanceof Standing standing) {
               heard(path, standing);
+              if (thenRelay && !standing.leading()) {
+                ask(new LeaderPath(path.member(), true), false);
+              }
             }
           });
     }

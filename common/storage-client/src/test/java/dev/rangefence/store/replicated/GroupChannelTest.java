@@ -95,6 +95,26 @@ final class GroupChannelTest implements GroupChannel.Listener {
     assertThat(ways).endsWith("main");
   }
 
+  @Test
+  void aMemberThatDoesNotAnswerIsNotAskedToRelay() {
+    List<StorageMessage> heard = new ArrayList<>();
+    node.answer(
+        StorageMessage.PROTOCOL,
+        node.loop(),
+        (_, message) -> {
+          heard.add(message);
+          return new CompletableFuture<>();
+        });
+    cache.run(() -> {
+      channel.suggest(List.of(node.address()));
+      channel.submit(pending(new Read(KEY, false)));
+      cache.loop().every(Duration.ofMillis(25), channel::tick);
+    });
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(heard).hasSizeGreaterThan(2).hasOnlyElementsOfType(ToGroup.class);
+  }
+
   private CompletableFuture<StorageMessage> shed(
       StorageMessage message, String way, List<String> ways) {
     if (message instanceof ToGroup(_, WhoLeads _)) {

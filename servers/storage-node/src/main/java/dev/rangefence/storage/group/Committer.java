@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only a few megabytes of writes are in the log's pipeline at once, and the rest wait here. That
  * is what keeps an install quick under any write load, for it goes ahead of those that wait. It is
- * also where overload is shed, while a refusal is still certain.
+ * also where overload is shed, while a refusal is still certain. While the queue stands, a new
+ * write is refused at once, however many servers send them.
  */
 final class Committer {
   private static final int ENTRY_BYTES = 512 << 10;
@@ -44,6 +45,7 @@ final class Committer {
   private static final int MAX_ENTRIES_IN_FLIGHT = 64;
   private static final int MAX_SMALL_ENTRIES_IN_FLIGHT = 3;
 
+  private static final long STANDING_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Waiting<T>(T request, long sinceNanos, CompletableFuture<Reply> reply) {}
@@ -66,7 +68,8 @@ final class Committer {
   }
 
   CompletableFuture<Reply> write(Write write) {
-    if (queuedBytes + write.cost() > QUEUE_BYTES) {
+    shedOverdue();
+    if (queuedBytes + write.cost() > QUEUE_BYTES || hasWaited(STANDING_NANOS)) {
       return completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
     }
     queuedBytes += write.cost();
@@ -94,10 +97,7 @@ final class Committer {
   /** Submits what there is room for, and sheds writes that have waited too long. */
   void flush() {
     flushing = false;
-    long now = term.loop.clock().nanos();
-    while (!writes.isEmpty() && now - writes.element().sinceNanos() > MAX_WAIT_NANOS) {
-      takeWrite().reply().complete(new Shed(WriteResult.Reason.OVERLOADED));
-    }
+    shedOverdue();
     while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT && (!installs.isEmpty() || areWritesDue())) {
       submitEntry();
     }
@@ -137,6 +137,16 @@ final class Committer {
       term.loop.execute(this::flush);
     }
     return waiting.reply();
+  }
+
+  private void shedOverdue() {
+    while (hasWaited(MAX_WAIT_NANOS)) {
+      takeWrite().reply().complete(new Shed(WriteResult.Reason.OVERLOADED));
+    }
+  }
+
+  private boolean hasWaited(long nanos) {
+    return !writes.isEmpty() && term.loop.clock().nanos() - writes.element().sinceNanos() > nanos;
   }
 
   private boolean areWritesDue() {
