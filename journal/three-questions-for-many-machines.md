@@ -80,3 +80,12 @@ Our writers first took the high token that `bench storage` uses. The controllers
 
 The time fell by less than half from 3 to 12 nodes. The runs were too short to say why: each process was new, and with 12 nodes a share did 12 MB/s in its first 14 s and 35 MB/s in the next 12.
 With 3 nodes a share settled at about 45 MB/s. A larger backup would tell warming up from a limit.
+
+## Two more questions
+
+Both were written down before their machines were started.
+
+| Question | Why one machine cannot say | Cluster |
+|---|---|---|
+| With 600 clients, do warranties (S8, R9) shorten the tail while a hot key is rewritten? What do they cost writers, and what is the tail of the final build? | The tail is one owner's messages to 600 processes. Simulation and the machines disagreed about it | As for the first question |
+| Does the final build, with its flow control and its shared links, still come back from a cold start and from the loss of a zone? | As for the second question. It was answered only for 5fe57bb8, which had neither | As for the second question |
