@@ -21,6 +21,9 @@ public final class Gossip {
 
   private static final int ROUNDS_UNDIALLED = 16;
 
+  /** Where this replica's log ended when it last asked a peer, and the time before. */
+  private record Asked(long ownIndex, long earlierOwnIndex) {}
+
   private final Loop loop;
   private final Roster roster;
   private final LocalReplica replica;
@@ -30,7 +33,7 @@ public final class Gossip {
   /** How many of each peer's last answers were quick, or as a negative number, late. */
   private final Map<String, Integer> streaks = new TreeMap<>();
 
-  private final Map<String, Long> ownIndexWhenAsked = new TreeMap<>();
+  private final Map<String, Asked> asked = new TreeMap<>();
 
   private int roundsUndialled;
   private Timer timer = Timer.NONE;
@@ -65,12 +68,17 @@ public final class Gossip {
     return Optional.ofNullable(states.get(peer));
   }
 
-  /** Whether {@code peer} answers, and lacked an entry that this replica had when it last asked. */
+  /**
+   * Whether {@code peer} answers, and lacks the entry. An answer says nothing about an entry that
+   * is newer than the question, unless the peer was a whole round behind.
+   */
   public boolean lacks(String peer, long index) {
     ReplicaState state = states.get(peer);
+    Asked when = asked.get(peer);
     return state != null
+        && when != null
         && state.last().index() < index
-        && index <= ownIndexWhenAsked.getOrDefault(peer, 0L);
+        && (index <= when.ownIndex() || state.last().index() < when.earlierOwnIndex());
   }
 
   /** Whether all of {@code peer}'s answers have been quick for a while. */
@@ -97,7 +105,7 @@ public final class Gossip {
     if (own.fit()) {
       roster.addresses().forgetAllBut(own.voters());
       states.keySet().removeIf(name -> roster.addresses().find(name).isEmpty());
-      ownIndexWhenAsked.keySet().retainAll(states.keySet());
+      asked.keySet().retainAll(states.keySet());
       streaks.keySet().removeIf(name -> roster.addresses().find(name).isEmpty());
     }
     roster.save();
@@ -113,7 +121,7 @@ public final class Gossip {
                 .filter(it -> it.name().equals(peer.name()) && it.lineage() == roster.lineage())
                 .ifPresent(it -> {
                   states.put(peer.name(), it.state());
-                  ownIndexWhenAsked.put(peer.name(), own.last().index());
+                  noteAsked(peer.name(), own.last().index());
                 });
             noteAnswer(
                 peer.name(),
@@ -122,8 +130,12 @@ public final class Gossip {
     }
   }
 
-  private void noteAnswer(String peer, boolean quick) {
+  private void noteAsked(String peer, long ownIndex) {
+    asked.compute(
+        peer, (_, last) -> new Asked(ownIndex, last == null ? ownIndex : last.ownIndex()));
+  }
 
+  private void noteAnswer(String peer, boolean quick) {
     int streak = streaks.getOrDefault(peer, 0);
     streaks.put(
         peer,
