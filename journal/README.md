@@ -176,6 +176,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [What JRaft really does](checking-jraft.md) | Shipped |
 | [A log that outruns its snapshots](a-bounded-log.md) | Shipped |
 | [A copy that outlives its leader](a-copy-that-outlives-its-leader.md) | Shipped |
+| [A slow storage node](a-slow-storage-node.md) | Shipped |
 | [A lease for storage's leaders](a-lease-for-storage-leaders.md) | Shipped |
 | [When a storage leader fails, or a follower catches up](a-storage-leader-fails.md) | Shipped |
 | [A leader with slow links makes way](a-leader-with-slow-links.md) | Shipped |

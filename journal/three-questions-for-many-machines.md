@@ -67,19 +67,29 @@ When the zone was cut off, 24 to 71% of queries were answered in each of the nex
 
 The first try had nodes of 2 cores, at 5fe57bb8: 2,450, 4,500 and 10,400 writes a second. One machine was slower than the rest, never idle, and logged a stalled disk eleven times.
 When its peer was emptied it led two groups and sent both copies, while the third voter was a third idle. At 70% of the flood, single writes to those groups were then refused for up to 54 s.
-Nothing weighs a node's speed when leaders are placed. That is not cured.
+Nothing weighed a node's speed when leaders were placed. [That has changed](a-slow-storage-node.md).
 
 With 4 cores, the rate for each node was 1,470, 1,680 and 1,400. A write cost 1.25 ms of CPU, and put 163 KB on the three disks by the devices' own counters. A run of one minute says 125 KB, since garbage collection has not begun.
 Every 20 s of the half hour had 11,600 to 11,800 writes a second, and the fullest disk stayed near 5.7 GB. Three times a host took 44 to 54% of a node's time.
 Single writes then took 3, 8 and 18 s with their resends, and in the last two no leader changed.
-In the refill, two of the three replicas were copied twice: the first copies were done after 32 s, and the node after 123 s. A group's log then covered about 40 s of writes, so we suppose that it was cut before the node had replayed it. We did not confirm that.
+In the refill, two of the three replicas were copied twice: the first copies were done after 32 s, and the node after 123 s. A group's log then covered about 40 s of writes, so we supposed that it was cut before the node had replayed it. [The cause was another](a-slow-storage-node.md#a-replica-that-was-copied-twice).
 
 Our writers first took the high token that `bench storage` uses. The controllers rightly took themselves for a restored copy, and stopped.
 
 ## Restores
 
-The time fell by less than half from 3 to 12 nodes. The runs were too short to say why: each process was new, and with 12 nodes a share did 12 MB/s in its first 14 s and 35 MB/s in the next 12.
-With 3 nodes a share settled at about 45 MB/s. A larger backup would tell warming up from a limit.
+The time fell by less than half from 3 to 12 nodes. The nodes' counters show that the rate at full speed did not fall, and that the same 8 GB left ever less time at that speed.
+
+| Storage nodes | 3 | 6 | 12 |
+|---|---|---|---|
+| Starting, checking the files and warming up, s | About 15 | About 15 | About 17 |
+| A usual group's writes a second after that | 1,500 to 2,500 | 1,500 to 2,500 | 1,500 to 2,600 |
+| The slowest group's meanwhile | The same | 260 to 670 | 220 to 390 |
+| The end, when that group worked alone, s | None | About 15 | About 10 |
+
+So a node takes about 40 MB/s at each size, and the slowest group decides when a restore ends. With 12 nodes, that group's leader lost 20 to 32% of its time to its host.
+With 6 it lost none, and we do not know why it fell behind. Both did 2,900 writes a second or more once the groups that they followed were done, so a saturated node seems to serve those first.
+We have not restored again since slow nodes give up the lead, nor from a larger backup.
 
 ## Two more questions
 

@@ -24,6 +24,9 @@ import java.util.function.IntPredicate;
  * worse off and leaves a shorter chain for the next round.
  */
 final class LeaderPlanner {
+  /** A slow node counts as leading so many more, so it gives its last to a node that has one. */
+  private static final int SLOW_NODES_BURDEN = 2;
+
   private final NodeReports reports;
   private final IntPredicate unavailable;
   private final Map<String, List<GroupPlan>> led = new TreeMap<>();
@@ -50,7 +53,7 @@ final class LeaderPlanner {
   }
 
   private Optional<Send> relieve(String node) {
-    int enough = groupsOf(node).size() - 2;
+    int enough = groupsOf(node).size() - 2 + (reports.isSlow(node) ? SLOW_NODES_BURDEN : 0);
     Deque<String> frontier = new ArrayDeque<>(List.of(node));
     Set<String> seen = new HashSet<>(visited);
     while (enough >= 0 && !frontier.isEmpty()) {
@@ -70,19 +73,24 @@ final class LeaderPlanner {
     return Optional.empty();
   }
 
-  /** A change of leader would abort a tablet's move, and start a snapshot's copy all over again. */
+  /**
+   * A change of leader would abort a tablet's move. It also interrupts a snapshot's copy, which is
+   * worth it only to relieve a slow node.
+   */
   private List<String> heirs(GroupPlan group) {
     Lead lead = requireNonNull(reports.lead(group));
     if (unavailable.test(group.id())
         || group.leaving() != null
         || lead.isMovingTablets()
-        || group.members().stream().anyMatch(node -> reports.isCatchingUp(node, group))) {
+        || (!reports.isSlow(lead.node())
+            && group.members().stream().anyMatch(node -> reports.isCatchingUp(node, group)))) {
       return List.of();
     }
     return group.members().stream()
         .filter(node ->
             !node.equals(lead.node())
                 && reports.isUp(node)
+                && !reports.isSlow(node)
                 && !isRefilling(node)
                 && reports.isHealthyVoter(node, group, lead))
         .toList();

@@ -80,6 +80,7 @@ final class NodeReports {
   private final Set<String> outOfReach = new TreeSet<>();
   private final Set<String> upgraded = new TreeSet<>();
   private final SilentZones zones = new SilentZones();
+  private final SlowNodes slowNodes = new SlowNodes();
   private long surveyedNanos;
   private long nowNanos;
   private long anyHeardNanos;
@@ -174,6 +175,17 @@ final class NodeReports {
     upgraded.add(node);
   }
 
+  /** Takes the time that went into the writes which {@code report} counts. */
+  void noteWriteNanos(NodeReport report, long nanos) {
+    String node = report.name();
+    slowNodes.hear(node, ledBy(node).size(), report.counters().writes(), nanos, nowNanos);
+  }
+
+  /** See {@link SlowNodes}. */
+  boolean isSlow(String node) {
+    return slowNodes.isSlow(node, nowNanos);
+  }
+
   /** Whether the node is up, and has sent no short report, as none of release 0.3.2 does. */
   boolean mayRunFormerRelease(String node) {
     return isReporting(node) && !upgraded.contains(node);
@@ -206,6 +218,7 @@ final class NodeReports {
     room.remove(node);
     outOfReach.remove(node);
     upgraded.remove(node);
+    slowNodes.forget(node);
     heard.remove(node);
   }
 

@@ -38,6 +38,7 @@ import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -165,15 +166,16 @@ public final class Placement implements AutoCloseable {
     } else if (request instanceof AskWitnesses question && caller.role() == Role.STORAGE) {
       return leader.witnesses.ask(caller.name(), question);
     } else if (request instanceof Report(NodeReport report)) {
-      return duties(leader, caller, report);
-    } else if (request instanceof PlacementMessage.ShortReport(ReportChanges changes)) {
+      return duties(leader, caller, report, OptionalLong.empty());
+    } else if (request
+        instanceof PlacementMessage.ShortReport(ReportChanges changes, long writeNanos)) {
       return leader
           .reports
           .lastReport(caller.name())
           .flatMap(changes::applyTo)
           .map(report -> {
             leader.reports.noteShortReport(caller.name());
-            return duties(leader, caller, report);
+            return duties(leader, caller, report, OptionalLong.of(writeNanos));
           })
           .orElseGet(() -> completedFuture(new PlacementMessage.ReportAll()));
     }
@@ -182,7 +184,7 @@ public final class Placement implements AutoCloseable {
 
   /** A deposed leader may not know that a replica is wanted again, so it must delete nothing. */
   private CompletableFuture<PlacementMessage> duties(
-      PlacementLeader leader, Peer caller, NodeReport report) {
+      PlacementLeader leader, Peer caller, NodeReport report, OptionalLong writeNanos) {
     if (caller.role() != Role.STORAGE || !caller.name().equals(report.name())) {
       return completedFuture(
           new Failed(StorageAdminException.Kind.REFUSED, "a storage node reports only for itself"));
@@ -202,6 +204,7 @@ public final class Placement implements AutoCloseable {
                   .formatted(report.address())));
     }
     leader.hear(report);
+    writeNanos.ifPresent(nanos -> leader.reports.noteWriteNanos(report, nanos));
     CompletableFuture<Boolean> leads =
         leader.surplusOf(report).isEmpty() ? completedFuture(true) : replica().barrier();
     String node = report.name();

@@ -29,6 +29,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the planners make of a plan and some reports. Each node's name is one letter. */
 final class PlannersTest {
@@ -44,6 +46,16 @@ final class PlannersTest {
   private final Map<String, Map<Integer, ReplicaReport>> nodes = new TreeMap<>();
 
   private final Map<String, String> zones = new TreeMap<>();
+
+  /** The writes that each node takes, and what it has counted of them. */
+  private final Map<String, Writes> writes = new TreeMap<>();
+
+  private static final class Writes {
+    int perSecond;
+    int millisEach;
+    long count;
+    long nanos;
+  }
 
   @Test
   void aNewClusterWaitsForItsNodesAndThenCoversEveryPosition() {
@@ -64,7 +76,7 @@ final class PlannersTest {
   void anEvenClusterIsLeftAlone() {
     threeGroups();
     assertThat(groupSteps()).isEmpty();
-    assertThat(LeaderPlanner.steps(reports, _ -> false)).isEmpty();
+    assertThat(leaderSteps()).isEmpty();
     assertThat(TabletPlanner.steps(reports, Set.of())).isEmpty();
   }
 
@@ -182,8 +194,7 @@ final class PlannersTest {
     runs(3, "abc", THIRDS.get(2));
     pass(Duration.ofSeconds(1));
 
-    assertThat(LeaderPlanner.steps(reports, _ -> false))
-        .containsExactly(new Send(1, new Order.TransferLead("c")));
+    assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("c")));
   }
 
   @Test
@@ -194,7 +205,68 @@ final class PlannersTest {
 
     pass(Duration.ofSeconds(3));
 
-    assertThat(LeaderPlanner.steps(reports, _ -> false)).isEmpty();
+    assertThat(leaderSteps()).isEmpty();
+  }
+
+  @Test
+  void aSlowNodeGivesUpItsGroupForFiveMinutes() {
+    threeGroups();
+    takes("bc", 1000, 12);
+    takes("a", 100, 150);
+    pass(Duration.ofSeconds(5));
+    assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("b")));
+
+    runs(1, "bac", THIRDS.getFirst());
+    takes("a", 0, 0);
+    takes("b", 2000, 20);
+    pass(Duration.ofSeconds(290));
+    assertThat(leaderSteps()).isEmpty();
+    pass(Duration.ofSeconds(10));
+    assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("a")));
+  }
+
+  @Test
+  void aSlowNodeIsRelievedWhileItRefillsAPeer() {
+    threeGroups();
+    runs(3, "abc", THIRDS.get(2));
+    nodes.get("c").replaceAll((id, _) -> new ReplicaReport(id, 1, 1, false, null));
+    takes("b", 600, 30);
+    takes("a", 900, 250);
+
+    pass(Duration.ofSeconds(5));
+
+    assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("b")));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a cluster that is busy all over, 700, 300, 1000, 90",
+    "a hot group, 2000, 250, 1000, 12",
+    "a few slow writes, 150, 900, 150, 5",
+    "a node that is slower but keeps up, 1000, 60, 1000, 5"
+  })
+  void noLeadMovesFor(String story, int rate, int millis, int othersRate, int othersMillis) {
+    threeGroups();
+    takes("a", rate, millis);
+    takes("bc", othersRate, othersMillis);
+
+    pass(Duration.ofSeconds(30));
+
+    assertThat(leaderSteps()).as(story).isEmpty();
+  }
+
+  @Test
+  void norForStallsThatPass() {
+    threeGroups();
+    takes("bc", 1000, 12);
+    for (int stall = 0; stall < 10; stall++) {
+      takes("a", 1000, 900);
+      pass(Duration.ofSeconds(1));
+      takes("a", 1000, 12);
+      pass(Duration.ofMillis(2200));
+    }
+
+    assertThat(leaderSteps()).isEmpty();
   }
 
   @Test
@@ -291,6 +363,7 @@ final class PlannersTest {
   private void enrol(String letters) {
     for (String name : names(letters)) {
       nodes.put(name, new TreeMap<>());
+      writes.put(name, new Writes());
       decide(new Enrol(name, addressOf(name)));
     }
   }
@@ -298,16 +371,36 @@ final class PlannersTest {
   private void pass(Duration time) {
     for (long millis = 0; millis < time.toMillis(); millis += 200) {
       world.runFor(Duration.ofMillis(200));
-      nodes.forEach((name, replicas) ->
-          reports.hear(
-              new NodeReport(
-                  name,
-                  addressOf(name),
-                  zones.getOrDefault(name, ""),
-                  false,
-                  List.copyOf(replicas.values()),
-                  StorageCounters.ZERO)));
+      nodes.forEach(this::report);
     }
+  }
+
+  private void takes(String letters, int writesPerSecond, int millisEach) {
+    for (String name : names(letters)) {
+      writes.get(name).perSecond = writesPerSecond;
+      writes.get(name).millisEach = millisEach;
+    }
+  }
+
+  private void report(String name, Map<Integer, ReplicaReport> replicas) {
+    Writes taken = writes.get(name);
+    int more = taken.perSecond / 5;
+    taken.count += more;
+    taken.nanos += more * Duration.ofMillis(taken.millisEach).toNanos();
+    NodeReport report =
+        new NodeReport(
+            name,
+            addressOf(name),
+            zones.getOrDefault(name, ""),
+            false,
+            List.copyOf(replicas.values()),
+            new StorageCounters(0, taken.count, 0, 0, 0, 0));
+    reports.hear(report);
+    reports.noteWriteNanos(report, taken.nanos);
+  }
+
+  private List<Step> leaderSteps() {
+    return LeaderPlanner.steps(reports, _ -> false);
   }
 
   private List<Step> groupSteps() {

@@ -101,6 +101,7 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
 
   private CompletableFuture<StorageMessage> serve(ToGroup asked) {
     String sender = link.peer().name();
+    long arrivedNanos = link.loop().clock().nanos();
     Group group = groups.get(asked.group());
     CompletableFuture<StorageMessage> answer =
         group == null ? completedFuture(NO_LEADER) : group.answer(asked.request());
@@ -108,7 +109,8 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
       counts.note(
           sender,
           asked.request(),
-          message instanceof FromLeader led ? led.reply() : (Reply) message);
+          message instanceof FromLeader led ? led.reply() : (Reply) message,
+          arrivedNanos);
       return message;
     });
   }

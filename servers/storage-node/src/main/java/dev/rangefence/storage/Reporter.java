@@ -101,7 +101,11 @@ final class Reporter {
     Optional<NodeReport> base = Optional.ofNullable(whole ? null : known);
     Optional<ReportChanges> changes = base.flatMap(it -> ReportChanges.between(it, report, turn));
     placement
-        .call(changes.isPresent() ? new ShortReport(changes.get()) : new Report(report), TIMEOUT)
+        .call(
+            changes.isPresent()
+                ? new ShortReport(changes.get(), counts.writeNanos())
+                : new Report(report),
+            TIMEOUT)
         .whenComplete((reply, _) -> {
           if (closed) {
             return;

@@ -26,6 +26,7 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Counts what this node answers, and remembers the latest writes that it refused. Any thread. */
 final class RequestCounts {
@@ -35,6 +36,7 @@ final class RequestCounts {
   private final String node;
   private final Clock clock;
   private final Deque<RefusedWrite> refusals = new ArrayDeque<>();
+  private final LongAdder writeNanos = new LongAdder();
   private final Counter reads;
   private final Counter writes;
   private final Counter fencedWrites;
@@ -54,12 +56,12 @@ final class RequestCounts {
     shed = counter("shed", "Requests refused for overload or a full disk", meters);
   }
 
-  void note(String sender, Request request, Reply reply) {
+  void note(String sender, Request request, Reply reply, long arrivedNanos) {
     if (reply instanceof Shed) {
       shed.increment();
     }
     switch (request) {
-      case StorageMessage.Apply(Write write) -> noteWrite(sender, write, reply);
+      case StorageMessage.Apply(Write write) -> noteWrite(sender, write, reply, arrivedNanos);
       case Install install when reply instanceof Installed(InstallResult result) -> {
         installs.increment();
         if (result instanceof InstallResult.Covered(Interval part, _)
@@ -71,7 +73,8 @@ final class RequestCounts {
           when reply instanceof StorageMessage.InstalledEach done -> {
         for (int i = 0; i < done.results().size(); i++) {
           if (!(done.results().get(i) instanceof InstallResult.Retry)) {
-            note(sender, each.installs().get(i), new Installed(done.results().get(i)));
+            note(
+                sender, each.installs().get(i), new Installed(done.results().get(i)), arrivedNanos);
           }
         }
       }
@@ -96,13 +99,21 @@ final class RequestCounts {
         (long) shed.count());
   }
 
+  /** The sum of the applied writes' times, from their arrival to their answer. */
+  long writeNanos() {
+    return writeNanos.sum();
+  }
+
   synchronized List<RefusedWrite> refusalsAt(long position) {
     return refusals.stream().filter(refused -> refused.position() == position).toList();
   }
 
-  private void noteWrite(String sender, Write write, Reply reply) {
+  private void noteWrite(String sender, Write write, Reply reply, long arrivedNanos) {
     switch (reply) {
-      case Written(WriteResult.Applied _) -> writes.increment();
+      case Written(WriteResult.Applied _) -> {
+        writes.increment();
+        writeNanos.add(clock.nanos() - arrivedNanos);
+      }
       case Written(WriteResult.Fenced _) -> refuse(sender, write, Why.FENCED);
       case Written(WriteResult.GuardsLost _) -> refuse(sender, write, Why.GUARDS_LOST);
       case Written _ -> refuse(sender, write, Why.NOT_INSTALLED);

@@ -29,9 +29,13 @@ public sealed interface PlacementMessage {
   @Tag(2)
   record Report(NodeReport report) implements PlacementMessage {}
 
-  /** It is answered as a {@link Report} is, or with {@link ReportAll}. */
+  /**
+   * It is answered as a {@link Report} is, or with {@link ReportAll}.
+   *
+   * @param writeNanos the sum of the times that the node took over the writes that it has counted
+   */
   @Tag(30)
-  record ShortReport(ReportChanges changes) implements PlacementMessage {}
+  record ShortReport(ReportChanges changes, long writeNanos) implements PlacementMessage {}
 
   /** The leader lacks the report that a short one builds on. */
   @Tag(31)
