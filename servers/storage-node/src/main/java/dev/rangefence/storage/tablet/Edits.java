@@ -38,6 +38,7 @@ final class Edits {
   private final Map<Key, Optional<Head>> heads = new LinkedHashMap<>(16, 0.75f, true);
   private long headKeyBytes;
   private boolean deletesRange;
+  private boolean putCompressed;
 
   Edits(Engine engine) {
     this.engine = engine;
@@ -82,7 +83,12 @@ final class Edits {
   long put(Key key, Version version, @Nullable Bytes value) {
     Head head = new Head(version, value == null ? -1 : Compression.header(value));
     Head old = replace(key, head, value);
+    putCompressed |= Compression.isMarked(head.header());
     return head.bytes(key) - (old == null ? 0 : old.bytes(key));
+  }
+
+  boolean havePutACompressedValue() {
+    return putCompressed;
   }
 
   void forgetTombstone(Key key) {

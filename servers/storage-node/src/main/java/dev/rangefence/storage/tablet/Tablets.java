@@ -36,6 +36,9 @@ public final class Tablets {
   /** Covers the layout of rows and the form of commands. */
   static final int FORMAT_VERSION = 2;
 
+  /** From the first compressed value on, so that release 0.3 refuses the state (I10). */
+  private static final int COMPRESSED_FORMAT = 3;
+
   private static final int MAX_TABLETS = 4096;
 
   /**
@@ -62,6 +65,7 @@ public final class Tablets {
   private static final Codec<Long> SIZE = Codec.of(long.class);
 
   GroupLife life = GroupLife.FORMING;
+  private int format = FORMAT_VERSION;
   private long floorLostAt;
   private long appliedIndex;
   private final NavigableMap<Long, Tablet> byFirst = new TreeMap<>();
@@ -80,14 +84,15 @@ public final class Tablets {
     }
     int format = ByteBuffer.wrap(row).getInt();
     boolean outdated = format == Format1.VERSION;
-    if (format != FORMAT_VERSION && !outdated) {
+    if (format < Format1.VERSION || format > COMPRESSED_FORMAT) {
       throw new IOException(
           "the tablets are in format "
               + format
               + ", and this program reads up to "
-              + FORMAT_VERSION);
+              + COMPRESSED_FORMAT);
     }
     Header header = HEADER.decode(row);
+    tablets.format = Math.max(format, FORMAT_VERSION);
     tablets.life = header.life();
     tablets.appliedIndex = header.appliedIndex();
     tablets.floorLostAt = header.floorLostAt();
@@ -309,9 +314,11 @@ public final class Tablets {
 
   /** Adds all that has changed since the last time to {@code edits}. */
   void store(Edits edits) {
+    if (edits.havePutACompressedValue()) {
+      format = COMPRESSED_FORMAT;
+    }
     edits.put(
-        Rows.HEADER,
-        HEADER.encode(new Header(FORMAT_VERSION, life, appliedIndex, floorLostAt, count())));
+        Rows.HEADER, HEADER.encode(new Header(format, life, appliedIndex, floorLostAt, count())));
     if (!changed.isEmpty()) {
       countBytes();
       store(

@@ -46,6 +46,7 @@ import dev.rangefence.store.replicated.StorageMessage.Later;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Written;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -141,9 +142,9 @@ final class TabletMachineTest {
   void anUnknownFormatIsRefused() throws IOException {
     one.close();
     try (Engine engine = engines.open(folder.resolve("one"))) {
-      engine.write(List.of(new Engine.Put(Rows.HEADER, new byte[] {0, 0, 0, 3})));
+      engine.write(List.of(new Engine.Put(Rows.HEADER, new byte[] {0, 0, 0, 4})));
     }
-    assertThatThrownBy(() -> one.open(folder.resolve("one"))).hasMessageContaining("format 3");
+    assertThatThrownBy(() -> one.open(folder.resolve("one"))).hasMessageContaining("format 4");
   }
 
   @Test
@@ -296,6 +297,30 @@ final class TabletMachineTest {
     }
     assertThat(write(one, 5, 3, plain)).isEqualTo(APPLIED);
     assertThat(write(one, 5, 3, compressed)).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void theLastReleasesFormatIsKeptUntilTheFirstCompressedValue() throws IOException {
+    write(one, 5, 1, LARGE);
+    assertThat(formatOnDisk()).isEqualTo(2);
+
+    write(one, 5, 2, Compression.compress(LARGE));
+    assertThat(formatOnDisk()).isEqualTo(3);
+    assertThat(write(one, 5, 3, LARGE)).isEqualTo(APPLIED);
+    assertThat(formatOnDisk()).isEqualTo(3);
+  }
+
+  /** Of a snapshot, from which the machine then goes on. */
+  private int formatOnDisk() throws IOException {
+    Path snapshot = Files.createTempDirectory(folder, "snapshot");
+    one.snapshot().writeTo(snapshot);
+    one.restore(snapshot);
+    try (Engine engine = engines.open(Files.createTempDirectory(folder, "copy"))) {
+      engine.restore(snapshot);
+      try (Engine.View view = engine.view()) {
+        return ByteBuffer.wrap(view.get(Rows.HEADER)).getInt();
+      }
+    }
   }
 
   private static Reply write(
