@@ -19,14 +19,21 @@ Fronted tables needed the same fact, that no old node is left.
 
 Clients upgrade at any time, so links negotiate as well. A hello of 0.3.2 has no optional field, but its call number is ignored, so that carries the release.
 
-A recovery of the controllers forgets the version. That is the safe side: servers store plain values until `finish-upgrade` runs again.
+A recovery of the controllers forgets the version. For compression that is safe: each link expands values for an old reader, and servers store plain values until `finish-upgrade` runs again.
 
 ## What went wrong
 
 We first sent the version before every welcome. The extra message shifted the random numbers of a seeded test, which then missed the moment that it waits for.
 Now a welcome with no such word means the link's own version, as a welcome with no "closed" means open. A cluster that is not being upgraded sends nothing.
 
+We also took forgetting for safe with fronted tables. But a cache server of 0.3.2 then got a lease, and it knows nothing of `sql/`, so it would say "not found". A recovery now reads the mark that `front add` stores, and restores the version from it.
+
+And we thought that an old storage node must reject every compressed value. It does so in a log entry, but it could open a snapshot or its own folder. By its code, it would take each such value for damage, and the resend of such a write for a different write.
+Turning it away at each handshake would need every node to know the version, and would not help if all had gone back. So a group's state now takes format 3 with its first compressed value. Until then it holds nothing that 0.3.2 cannot read.
+
+On real processes, storage nodes of 0.3.2 stopped that group's replicas and named the format, and a controller of 0.3.2 stopped at the entry that sets the version. Back on this release, both test keys read as they were written.
+
 ## What is left
 
-An old cache server gets no lease afterwards, but nothing turns an old storage node or controller away. It cannot give a wrong answer, since it rejects the marked length, but it cannot apply its log either.
+A cache server of 0.3.2 gets no lease, but needs none to read from storage for a client that asks it. So if one is started at the address of a server that the map still lists, it can say "not found" for a fronted row. We found that by reading its code.
 Nor does `create` check that all nodes are of one release.

@@ -50,8 +50,7 @@ Take two logs of n entries that first differ at some k, and the copy of one of t
 There are at least 2^n such logs with the same final data, so a leader needs a bit for each entry that it has ever had. No rule with a bounded log is exact.
 A chain would cover only the entries that are still in the log, which are seconds or minutes old. The clock covers any abandoned time of over 30 s, and leases assume such a clock already.
 
-**A cache server alone remembers.** Its position may be that of an entry which was never on record, so it is no proof of a lost write. It still holds up a group with a lower term, as before.
-The same goes for a node that is no member of the group in the abandoned history, and knows none of its members. Reminders do not reach them.
+**A cache server or a non-member alone remembers.** We listed these here, wrongly. [The first now stops the group](reminders-from-outside-a-group.md), and the second is an open bug.
 
 ## Tests
 

@@ -4,7 +4,8 @@
  * witness itself, by the reminders of rule G9 in docs/internals/protocol.md.
  *
  * A log is the set of its eras, and separately the set of its writes, which no rule may look at.
- * A replica's mark is the last era in which it knows of an acknowledged entry.
+ * A replica's mark is the last era in which it knows of an acknowledged entry. The cache server that
+ * sent the revocation keeps such a mark too, and is cut off whenever the group resumes.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -17,7 +18,7 @@ byte terms[3] = 2, last[3] = 1, mark[3] = 1;
 byte copyTerms[3] = 2, copyLast[3] = 1, copyMark[3] = 1;
 byte writes[3];
 bool remembers[3];            /* it was told that the revocation was acknowledged */
-byte drawn = 2;
+byte drawn = 2, writersMark = 1;
 bool wentBack, running, revoked;
 
 #define answers(i) (i != absent)
@@ -38,6 +39,12 @@ bool wentBack, running, revoked;
 #define confirms(leader, i) has(terms[leader], mark[i])
 #endif
 
+#ifdef BUG_WRITER_BELIEVES_ANY_LEAP
+#define writerBelieves(leader) (last[leader] >= writersMark)
+#else
+#define writerBelieves(leader) has(terms[leader], writersMark)
+#endif
+
 inline swap(a, b) { n = a; a = b; b = n; n = 0 }
 
 inline overwrite(i) {
@@ -49,11 +56,12 @@ inline overwrite(i) {
 inline commit() {
   if
   :: wentBack && !revoked ->
-     writes[leader] = REVOCATION; revoked = true;
+     writes[leader] = REVOCATION; revoked = true; writersMark = last[leader];
      remembers[leader] = true; remembers[follower] = true
   :: else
   fi;
   overwrite(follower);
+  assert(!revoked || !writerBelieves(leader) || writes[leader] == REVOCATION);
   mark[leader] = last[leader]; mark[follower] = last[leader]
 }
 

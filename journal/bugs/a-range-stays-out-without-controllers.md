@@ -12,7 +12,7 @@ A model that tested ownership found four ways in which one range took no writes 
 | Installed after the target's term | It waited for the next term. |
 | The server's last range, with a write in doubt | The fallback waited for the write, the write for a lease, and the lease for the fallback. |
 | The range has a leader's marker | The marker outranked the token that the fallback installs. |
-| Its token's 16,777,215 versions are used up | Only the controllers give tokens. |
+| Its token's 16,777,215 versions are used up | Only the controllers give tokens. A token is replaced once a 16th of its versions is used and it is five minutes old, so at 1,000 writes a second to one range the rest lasts about four hours. A spare token would only double that. An owner that raised its own token would look like the sign of restored controllers (I4), and could repeat a token of theirs. A count for each key would end the order of a range's versions, on which absences rest. |
 | Only a third server heard of the move's commit | The two servers fall back to the old owner, while the third's map names the target. |
 
 ## Fix

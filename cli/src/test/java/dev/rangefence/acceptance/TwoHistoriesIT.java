@@ -6,12 +6,20 @@ import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.DiskImage;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.admission.Boot;
+import dev.rangefence.raft.admission.RosterFile;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -29,6 +37,7 @@ class TwoHistoriesIT {
               .withCount(Role.GATEWAY, 0));
 
   private final Cli cli = Cli.on(cluster);
+  private final LocalNode keeper = cluster.node("storage-3");
   private final List<DiskImage> images = new ArrayList<>();
 
   @AfterEach
@@ -41,31 +50,93 @@ class TwoHistoriesIT {
   @Test
   void aNodeThatRemembersARevocationStopsTheAbandonedHistory() throws IOException {
     cli.ok("put", KEY, "granted");
+    Eventually.passes(() -> assertThat(remembered()).isNotEmpty());
     Map<LocalNode, DiskImage> abandoned = stopAndCopy();
+    List<Bytes> before = remembered();
     cluster.up();
     cli.ok("put", KEY, "revoked", "--timeout", "30s");
+    Eventually.passes(() ->
+        assertThat(remembered())
+            .hasSameSizeAs(keepersFiles("ledger"))
+            .doesNotContainAnyElementsOf(before));
     cluster.killAll();
+    letTheClockPassAllBoots();
 
-    LocalNode keeper = cluster.node("storage-3");
     abandoned.remove(keeper);
-    for (Map.Entry<LocalNode, DiskImage> disk : abandoned.entrySet()) {
-      disk.getValue().copyTo(disk.getKey());
-    }
-    cluster.nodes().stream().filter(node -> !node.equals(keeper)).forEach(LocalNode::start);
+    startOn(abandoned);
+    cluster.node("cache-1").start();
     assertThat(cli.ok("get", KEY, "--timeout", "60s").out()).isEqualTo("granted");
 
     keeper.start();
-    for (String name : List.of("storage-1", "storage-2")) {
-      Eventually.passes(() ->
-          assertThat(cluster.node(name).problems())
-              .anyMatch(problem -> problem.contains("storage-3 are from two histories")));
-    }
-    assertThat(cli.run("put", "other", "x", "--timeout", "1s").exit()).isNotZero();
-    Eventually.passes(() -> assertThat(cli.run("get", KEY, "--timeout", "1s").exit()).isNotZero());
+    assertStoppedBy(keeper, "other");
 
     keeper.wipe();
     cluster.up();
     assertThat(cli.ok("get", KEY, "--timeout", "30s").out()).isEqualTo("granted");
+  }
+
+  @Test
+  void soDoesACacheServerThatWasAwayWhenEveryDiskWentBack() throws IOException {
+    cli.ok("put", KEY, "granted");
+    Map<LocalNode, DiskImage> abandoned = stopAndCopy();
+    cluster.up();
+    cli.ok("put", KEY, "revoked", "--timeout", "30s");
+    LocalNode cache = cluster.node("cache-1");
+    cache.pause();
+    abandoned.keySet().forEach(LocalNode::kill);
+    letTheClockPassAllBoots();
+    startOn(abandoned);
+    cluster.nodes(Role.STORAGE).forEach(LocalNode::awaitReady);
+
+    cache.resume();
+
+    assertStoppedBy(cache, KEY);
+  }
+
+  private void assertStoppedBy(LocalNode node, String unwritable) {
+    for (String name : List.of("storage-1", "storage-2")) {
+      Eventually.passes(() ->
+          assertThat(cluster.node(name).problems())
+              .anyMatch(problem -> problem.contains(node.name() + " are from two histories")));
+    }
+    assertThat(cli.run("put", unwritable, "x", "--timeout", "1s").exit()).isNotZero();
+    Eventually.passes(() -> assertThat(cli.run("get", KEY, "--timeout", "1s").exit()).isNotZero());
+  }
+
+  /** A follower stores a position only a moment after its write has been acknowledged. */
+  private List<Bytes> remembered() throws IOException {
+    List<Bytes> positions = new ArrayList<>();
+    for (Path file : keepersFiles("data/acknowledged")) {
+      positions.add(Bytes.wrap(Files.readAllBytes(file)));
+    }
+    return positions;
+  }
+
+  /**
+   * Boot numbers follow the clock, but run seconds ahead of it after a start. If the keeper knew of
+   * a later boot than a peer's next, the ledgers would have to go too (RememberingReplicaTest).
+   */
+  private void letTheClockPassAllBoots() throws IOException {
+    Member self = new Member(keeper.name(), keeper.address());
+    for (Path ledger : keepersFiles("ledger")) {
+      for (Boot boot : new RosterFile(ledger.getParent()).readAs(self).boots()) {
+        Instant second = Instant.ofEpochSecond((boot.number() >> 30) + 1);
+        Eventually.passes(() -> assertThat(Instant.now()).isAfter(second));
+      }
+    }
+  }
+
+  private List<Path> keepersFiles(String path) throws IOException {
+    try (Stream<Path> groups = Files.list(keeper.dataFolder().resolve("state"))) {
+      return groups.map(group -> group.resolve(path)).filter(Files::exists).toList();
+    }
+  }
+
+  private static void startOn(Map<LocalNode, DiskImage> disks) throws IOException {
+    for (Map.Entry<LocalNode, DiskImage> disk : disks.entrySet()) {
+      disk.getValue().copyTo(disk.getKey());
+    }
+    disks.keySet().forEach(LocalNode::start);
   }
 
   private Map<LocalNode, DiskImage> stopAndCopy() throws IOException {

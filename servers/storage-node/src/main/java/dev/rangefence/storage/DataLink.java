@@ -104,7 +104,7 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
     long arrivedNanos = link.loop().clock().nanos();
     Group group = groups.get(asked.group());
     CompletableFuture<StorageMessage> answer =
-        group == null ? completedFuture(NO_LEADER) : group.answer(asked.request());
+        group == null ? completedFuture(NO_LEADER) : group.answer(sender, asked.request());
     return answer.thenApply(message -> {
       counts.note(
           sender,

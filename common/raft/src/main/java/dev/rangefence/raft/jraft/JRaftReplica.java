@@ -96,6 +96,12 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public CompletableFuture<Optional<LogPosition>> remind(String node, LogPosition entry) {
+    return CompletableFuture.supplyAsync(
+        () -> run().flatMap(run -> run.admission.remind(node, entry)), group.context().loop());
+  }
+
+  @Override
   public boolean isDisputed() {
     return run().filter(run -> run.admission.isDisputed()).isPresent();
   }

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
+import dev.rangefence.store.replicated.StorageMessage.Confirmed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.Remind;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Request;
 import dev.rangefence.store.replicated.StorageMessage.Standing;
@@ -24,6 +28,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 final class GroupChannelTest implements GroupChannel.Listener {
@@ -36,6 +42,7 @@ final class GroupChannelTest implements GroupChannel.Listener {
   private final SharedLinks links = new SharedLinks(cache).join(cache.loop());
   private final List<PendingRequest> retried = new ArrayList<>();
   private final LeaderNews news = new LeaderNews(cache.loop().clock().nanos());
+  private final Witness witness = new Witness();
   private final GroupChannel channel =
       new GroupChannel(
           1,
@@ -44,7 +51,7 @@ final class GroupChannelTest implements GroupChannel.Listener {
               new StorageCaller(links, StorageMessage.PROTOCOL, cache.loop()),
               new StorageCaller(links, LANE, cache.loop()),
               new StorageCaller(links, StorageMessage.READS, cache.loop())),
-          new Witness(),
+          witness,
           news,
           this);
   private boolean laneIsSilent;
@@ -113,6 +120,56 @@ final class GroupChannelTest implements GroupChannel.Listener {
     world.runFor(Duration.ofSeconds(2));
 
     assertThat(heard).hasSizeGreaterThan(2).hasOnlyElementsOfType(ToGroup.class);
+  }
+
+  @Test
+  void aLeaderBeyondALeapGetsNothingUntilItConfirmsTheLastWrite() {
+    AtomicReference<Reply> toReminders = new AtomicReference<>(new Standing(false, 0, List.of()));
+    List<Request> asked = readBeyondALeap(toReminders::get);
+    assertThat(asked).containsOnly(new Remind(1, 7));
+
+    toReminders.set(new Confirmed(1));
+    world.runFor(Duration.ofMillis(500));
+    assertThat(asked).as("from a log that ends before the leap").containsOnly(new Remind(1, 7));
+
+    toReminders.set(new Confirmed(standing.term()));
+    world.runFor(Duration.ofMillis(500));
+    assertThat(asked).endsWith(new Read(KEY, false));
+  }
+
+  @Test
+  void oneOfTheLastReleaseIsNotAsked() {
+    node.runRelease(ClusterVersion.V0_3);
+
+    assertThat(readBeyondALeap(() -> standing)).containsExactly(new Read(KEY, false));
+  }
+
+  /** Yields what the leader is asked, but for who leads. */
+  private List<Request> readBeyondALeap(Supplier<Reply> toReminders) {
+    List<Request> asked = new ArrayList<>();
+    witness.noteWritten(GroupMark.at(1, 1, 7));
+    standing = new Standing(true, 1L << 30, List.of());
+    node.answer(
+        StorageMessage.PROTOCOL,
+        node.loop(),
+        (_, message) -> {
+          if (!(message instanceof ToGroup(_, Request request))) {
+            return new CompletableFuture<>();
+          }
+          if (!(request instanceof WhoLeads)) {
+            asked.add(request);
+          }
+          return request instanceof Remind
+              ? completedFuture(toReminders.get())
+              : answerOnlyProbes(message);
+        });
+    cache.run(() -> {
+      channel.suggest(List.of(node.address()));
+      channel.submit(pending(new Read(KEY, false)));
+      cache.loop().every(Duration.ofMillis(25), channel::tick);
+    });
+    world.runFor(Duration.ofMillis(500));
+    return asked;
   }
 
   private CompletableFuture<StorageMessage> shed(

@@ -39,6 +39,7 @@ import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.store.replicated.StorageMessage;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
+import dev.rangefence.store.replicated.StorageMessage.Confirmed;
 import dev.rangefence.store.replicated.StorageMessage.FromLeader;
 import dev.rangefence.store.replicated.StorageMessage.InDoubt;
 import dev.rangefence.store.replicated.StorageMessage.Install;
@@ -47,11 +48,13 @@ import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
+import dev.rangefence.store.replicated.StorageMessage.Remind;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Request;
 import dev.rangefence.store.replicated.StorageMessage.Scan;
 import dev.rangefence.store.replicated.StorageMessage.Standing;
 import dev.rangefence.store.replicated.StorageMessage.WhoLeads;
+import dev.rangefence.store.replicated.StorageMessage.Written;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -119,42 +122,48 @@ public final class Group {
     return replica().leader().filter(member -> !member.name().equals(self)).map(Member::address);
   }
 
-  public CompletableFuture<StorageMessage> answer(Request request) {
+  public CompletableFuture<StorageMessage> answer(String sender, Request request) {
     if (request instanceof WhoLeads(long promisedTerm)) {
       heed(promisedTerm);
       return completedFuture(standing(replica().leading()));
+    } else if (request instanceof Remind(long term, long index)) {
+      return replica()
+          .remind(sender, new LogPosition(term, index))
+          .thenApply(last -> last.isPresent() ? new Confirmed(last.get().term()) : standing(false));
     }
     long arrivedNanos = loop.clock().nanos();
-    return onLoop(() -> serve(request, arrivedNanos).thenApply(this::withPosition));
+    return onLoop(() -> {
+      Leading now = leading;
+      return now == null
+          ? completedFuture(standing(false))
+          : serve(request, now, arrivedNanos).thenApply(reply -> withPosition(reply, now.term()));
+    });
   }
 
-  private CompletableFuture<Reply> serve(Request request, long arrivedNanos) {
-    Leading now = leading;
-    return now == null
-        ? completedFuture(standing(false))
-        : switch (request) {
-          case Read read -> now.reads().read(read, arrivedNanos);
-          case StorageMessage.ReadEach each -> now.reads().readEach(each, arrivedNanos);
-          case ReadVersions read -> now.reads().versions(read);
-          case Scan scan -> now.reads().scan(scan);
-          case ListKeys list -> now.reads().list(list);
-          case ReadHighestToken read -> now.reads().highestToken(read.position(), Interval.ALL);
-          case StorageMessage.ReadTabletsHighestToken(long position) ->
-              now.reads().highestToken(position, Interval.at(position));
-          case ReadGuards read -> now.reads().guards(read);
-          case Apply(Write write) -> now.committer().write(write);
-          case Install install -> now.committer().install(install);
-          case StorageMessage.InstallEach each -> now.committer().installEach(each.installs());
-          case WhoLeads _ -> completedFuture(standing(true));
-        };
+  private CompletableFuture<Reply> serve(Request request, Leading now, long arrivedNanos) {
+    return switch (request) {
+      case Read read -> now.reads().read(read, arrivedNanos);
+      case StorageMessage.ReadEach each -> now.reads().readEach(each, arrivedNanos);
+      case ReadVersions read -> now.reads().versions(read);
+      case Scan scan -> now.reads().scan(scan);
+      case ListKeys list -> now.reads().list(list);
+      case ReadHighestToken read -> now.reads().highestToken(read.position(), Interval.ALL);
+      case StorageMessage.ReadTabletsHighestToken(long position) ->
+          now.reads().highestToken(position, Interval.at(position));
+      case ReadGuards read -> now.reads().guards(read);
+      case Apply(Write write) -> now.committer().write(write);
+      case Install install -> now.committer().install(install);
+      case StorageMessage.InstallEach each -> now.committer().installEach(each.installs());
+      case WhoLeads _, Remind _ -> completedFuture(standing(true));
+    };
   }
 
   /** This node remembers the position too, since it tells placement sooner than the stores do. */
-  private StorageMessage withPosition(Reply reply) {
+  private StorageMessage withPosition(Reply reply, LeaderTerm term) {
     if (reply instanceof Standing || reply instanceof InDoubt) {
       return reply;
     }
-    GroupMark position = positionOf(id, replica());
+    GroupMark position = reply instanceof Written ? term.recorded() : term.position();
     outside.witness().remember(position);
     return new FromLeader(position, reply);
   }
