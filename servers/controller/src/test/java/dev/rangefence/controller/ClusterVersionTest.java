@@ -6,8 +6,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.Write;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +58,16 @@ class ClusterVersionTest extends Story {
 
   @Test
   void anOldCacheServerGetsNoLeaseAfterwards() {
+    assertThat(restart(a, V0_3).agent.self()).isNull();
+  }
+
+  @Test
+  void norAfterARecoveryIfTheClusterFrontsTables() {
+    Version version = Version.of(cluster.storage.guard(Fronted.MARK.position()), 1);
+    Store store = cluster.storage.open(a.process.loop());
+    cluster.await(a.process.call(() -> store.write(Write.of(Fronted.MARK, version, Bytes.EMPTY))));
+    rebuildTheControllers();
+
     assertThat(restart(a, V0_3).agent.self()).isNull();
   }
 

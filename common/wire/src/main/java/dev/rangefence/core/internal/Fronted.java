@@ -15,6 +15,9 @@ public final class Fronted {
   public static final String PREFIX = "sql/";
   public static final int MAX_KEY_BYTES = 512;
 
+  /** An ordinary stored key. It exists before any fronted row is served (F11). */
+  public static final Key MARK = Key.of("rangefence-fronts-sql-5f0c1b7e");
+
   /** As many as one snapshot may have. */
   public static final int MAX_KEYS_TOGETHER = 8192;
 

@@ -12,6 +12,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * it waits for the longest term that a lease can have: a former owner may be cut off, and serves
  * hits until its lease runs out. Those hits stay right, since nobody can write meanwhile.
  *
- * <p>Once the fence is in, it also learns from storage whether the cluster is closed (I9).
+ * <p>Once the fence is in, it also learns from storage whether the cluster is closed (I9), and
+ * whether it fronts tables (F10).
  */
 final class Recovery implements GuardInstaller.Listener {
   /** An owner stops after nine tenths of a term, which leaves room for drift and one more look. */
@@ -103,12 +105,22 @@ final class Recovery implements GuardInstaller.Listener {
       // A copy with the same admission lacks the fence, so no later leader takes it for this one.
       leaderTerm.commit(new Command.RaiseMark(database.gate().mark()));
     }
-    CompletableFuture<Void> noted = noteLoad();
+    CompletableFuture<Void> noted = CompletableFuture.allOf(noteLoad(), noteFronting());
     leaderTerm.after(WAIT, () -> noted.thenRun(() -> done.complete(null)));
     noted.exceptionally(failure -> {
       done.completeExceptionally(failure);
       return null;
     });
+  }
+
+  /** A server of release 0.3 must get no lease, since it would find no fronted row. */
+  private CompletableFuture<?> noteFronting() {
+    return store
+        .read(Fronted.MARK)
+        .thenCompose(mark ->
+            mark.value() == null
+                ? CompletableFuture.completedFuture(null)
+                : leaderTerm.commit(new Command.ReserveFronted()));
   }
 
   private CompletableFuture<Void> noteLoad() {
