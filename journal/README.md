@@ -24,6 +24,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | Entry | Status |
 |---|---|
 | [A thin transport, and a loop that is a lock](a-thin-transport.md) | Shipped |
+| [A burst waits for the client's lock](a-burst-waits-for-the-lock.md) | Not shipped |
 | [What a read costs in the client](a-flat-read-path.md) | Shipped |
 | [A flat hit and a flat write on the server](a-flat-server.md) | Shipped |
 | [How near the server's hit path can come to a bare one](the-servers-hit-path.md) | Shipped |
@@ -330,6 +331,7 @@ These designs were built or begun, and left out.
 | A spell of writes in the class archive, never measured | d91d7713 | [warming-up](warming-up.md) |
 | One message for a round of fronted commits | 0dda0bdd | [fronting-tables](fronting-tables.md) |
 | Other forms of the client's lock | 3a29c3e3 | [a-thin-transport](a-thin-transport.md) |
+| Values copied outside that lock, and a lock that waiters claim | 50cefc01, 4beb5253 | [a-burst-waits-for-the-lock](a-burst-waits-for-the-lock.md) |
 | Direct writes to the log | 3db8a614 | [what-a-write-costs-beside-the-floor](what-a-write-costs-beside-the-floor.md) |
 | Expanding values outside the lock, never measured | 68df83ca | [compression-as-a-switch](compression-as-a-switch.md) |
 | Keeping links through a stall | cb6b6eb8 | [what-a-backup-read-costs](what-a-backup-read-costs.md) |

@@ -119,4 +119,6 @@ In `flash`, the hot key's owner still falls behind in bursts. By arithmetic, its
 ## Errors in loading
 
 Nearly all errors before the timed steps are writes of the data that a cold cluster refuses for overload: 11 to 13% of them on a crowded machine. A later pass writes them.
-A window of half a second of the loader's own commits changed nothing, and is out. We suspect that one of the 320 clients takes most of the shared window, and that the server's fair queue then starves it. That is untested.
+A window of half a second of the loader's own commits changed nothing, and is out. We suspected that one of the 320 clients takes most of the shared window, and that the server's fair queue then starves it.
+That guess was wrong. Commit 1b375cea holds each client to its share. In three alternating loads of 20,000 objects on eight cores, the first pass had 19, 21 and 21% of its writes refused with it, and 24, 21 and 19% on c0aa02b8 alone.
+The cause is still unknown.

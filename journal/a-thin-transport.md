@@ -125,7 +125,7 @@ The rest is where the table above has it: half of the client and two thirds of t
 **The burst's target of half memcached's p99 is missed too.** Three times the load is about all that one client can do on such a host. Its median rose to 18 ms or more, and it fell back on sharing requests.
 About 50 µs of a query run under the loop's lock on a quicker machine, which is 60% of the time in a burst. Of that, the benchmark's callback is a quarter, and copying values to the heap a fifth.
 
-We tried other ways to wait for that lock. None is proven, so none ships. Commit 3a29c3e3 has them, and the rig that switches between them.
+We tried other ways to wait for that lock. None is proven, so none ships. Commit 3a29c3e3 has them, and the rig that switches between them. [They were timed later](a-burst-waits-for-the-lock.md), on a quiet host.
 
 | Variant | Evidence |
 |---|---|

@@ -47,7 +47,7 @@ The peers' servers load the OpenSSL that comes with Valkey, since the system's 3
 - The spell is open loop, at 1,200 writes a second. The rig offered 2,000 with one in flight for each key, so a system with slower writes got fewer. At 3 ms a commit, that is about 1,150.
 - The writes of the rest of the fleet come from another process, which shares the ledger. The rig left that thread's CPU out by its name. Here nothing is left out by name, so the upkeep of 100 leases and maps counts against us.
 - No query is left out for a stall of the host. Steal is reported. On these machines it read under 0.1% even while the host's own count showed the cores waiting, so a low figure proves little.
-- The check for torn queries uses the ledger: a value was replaced by a write that ended before another value's write began. Without it, dropping the snapshot rule would look like a gain. It fires on memcached and Valkey in every full run.
+- The check for torn queries uses the ledger: a value was replaced by a write that ended before another value's write began. Without it, dropping the snapshot rule would look like a gain. It fires on memcached and Valkey in every full run, and `PacerTest` plants a tear for it.
 
 ## Which interface is the default
 
