@@ -49,3 +49,5 @@ A node outside the snapshot could notice that the log is shorter than it was, bu
 
 `TwoHistoriesIT` has the cache server on real processes. `GroupChannelTest` holds a leader unconfirmed in simulated time.
 `two-histories.pml` has the cache server, and fails if that believes any higher term. The seeded cluster cannot show it, since its replicas share one log.
+
+`verify upgrade` failed once with this change, while it shared twelve cores with two other clusters: 7 reads of the old release's clients failed, and none was wrong. With the same seed and twelve cores of its own, no operation failed. We took that for want of CPU, and did not trace it.
