@@ -9,6 +9,7 @@ import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.linked.LinkedCache;
@@ -73,14 +74,14 @@ class FrontIT {
       cli.run(add).fails(Exit.REFUSED, "would hide the keys stored under sql/, such as 'sql/t/7'");
       assertThat(client.get(key).value().toUtf8()).isEqualTo("stored");
       cli.ok("delete", key);
-      Eventually.passes(() -> {
-        for (int i = 0; i < 1000; i++) {
-          assertThat(client.get(key).found()).isFalse();
-        }
-        assertThat(client.stats().local()).as("reads of a leased absence").isPositive();
-      });
+      long leasedBefore = client.stats().local();
+      for (int i = 0; i < 100; i++) {
+        assertThat(client.get(key).found()).isFalse();
+      }
+      assertThat(client.stats().local()).as("no such absence is leased").isEqualTo(leasedBefore);
 
       cli.ok(add);
+      assertThat(client.get(Fronted.MARK).found()).isTrue();
 
       assertThatThrownBy(() -> client.get(key)).hasMessageContaining("lacks --front");
       try (LinkedCache linked =

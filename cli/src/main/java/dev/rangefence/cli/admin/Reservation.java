@@ -5,6 +5,7 @@ import dev.rangefence.cli.common.Target;
 import dev.rangefence.cli.data.Scan;
 import dev.rangefence.client.Page;
 import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.ClusterVersion;
@@ -27,6 +28,10 @@ final class Reservation {
       check(target);
     }
     change.run();
+    target
+        .client(PAGE_TIMEOUT)
+        .putAsync(Fronted.MARK, Bytes.utf8("keys under sql/ are fronted"))
+        .join();
     admin.reserveFronted().join();
     Key late = first ? storedKey(target) : null;
     if (late != null) {

@@ -6,9 +6,9 @@ import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Fronted;
-import dev.rangefence.protocol.AskTable;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
 import dev.rangefence.store.FrontedStore;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +20,21 @@ import org.jspecify.annotations.Nullable;
  * comparison of C1 fails once either has ended, and so does that of a hand-over (M1).
  */
 public final class Fronting {
-  public static final Decline READ_ONLY =
+  static final Decline READ_ONLY =
       new Decline(
           Refusal.STORAGE_ERROR,
           "keys under sql/ are rows of fronted tables, which only SQL can write, check or list");
 
-  private static final Decline NO_DATABASE =
+  static final Decline NO_DATABASE =
       new Decline(
           Refusal.STORAGE_ERROR,
           "the cluster fronts tables under sql/, but this server lacks --front, or is a linked"
               + " one");
 
+  private static final Decline MARK_STAYS =
+      new Decline(
+          Refusal.STORAGE_ERROR,
+          "this key records that the cluster fronts tables, and cannot be deleted");
   private static final Decline UNRESERVED =
       new Decline(
           Refusal.STORAGE_ERROR,
@@ -89,19 +93,35 @@ public final class Fronting {
     return on && Fronted.hasPrefix(key);
   }
 
-  boolean covers(AskTable keys, int index) {
-    return on && Fronted.hasPrefix(keys.bytes(), keys.offset(index), keys.length(index));
+  /** Whether only {@link Fronted#MARK} can tell this server if the key is fronted (F11). */
+  boolean isInDoubt(Key key) {
+    return Fronted.hasPrefix(key) && !on;
+  }
+
+  boolean isInDoubt(Transaction transaction) {
+    for (Key key : transaction.keysAndPrefixes()) {
+      if (isInDoubt(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean covers(Entry entry) {
     return on && Fronted.hasPrefix(entry.copyKey());
   }
 
-  /** Whether the request would write or check a fronted key. */
-  public boolean isWrite(Request request) {
-    return on
-        && request instanceof Request.Write write
-        && write.transaction().keysAndPrefixes().stream().anyMatch(this::covers);
+  /** Null unless the request would write or check a fronted key, or delete the mark. */
+  public @Nullable Decline objectionTo(Request request) {
+    if (!on || !(request instanceof Request.Write write)) {
+      return null;
+    } else if (write.transaction().keysAndPrefixes().stream().anyMatch(this::covers)) {
+      return READ_ONLY;
+    }
+    boolean deletesMark =
+        write.transaction().changes().stream()
+            .anyMatch(change -> change.value() == null && change.key().equals(Fronted.MARK));
+    return deletesMark ? MARK_STAYS : null;
   }
 
   /** Only for a server that was given one. */
@@ -109,8 +129,11 @@ public final class Fronting {
     return requireNonNull(store);
   }
 
-  /** What an entry of a fronted key must have for its tenure's id, to be a hit now. */
+  /** What an entry under the prefix must have for its tenure's id, to be a hit now. */
   long labelIn(long tenureId) {
+    if (!on) {
+      return tenureId;
+    }
     long generation = term.generation;
     return generation == FrontedStore.NO_GENERATION ? NO_LABEL : label(tenureId, generation);
   }

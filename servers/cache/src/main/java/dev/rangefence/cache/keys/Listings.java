@@ -6,6 +6,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.internal.KeyHashes;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.core.time.Timer;
@@ -84,7 +85,9 @@ final class Listings {
 
   /** Answers with a page that is {@link #servable}. */
   void answer(PageRequest request, KnownKeys.Found found, PageReader reader) {
-    leases.offer(found.end().tenureId(), request, reader);
+    if (!Fronted.hasPrefix(request.prefix().asKey())) { // F11
+      leases.offer(found.end().tenureId(), request, reader);
+    }
     reader.found(found.page(), found.sinceNanos());
   }
 

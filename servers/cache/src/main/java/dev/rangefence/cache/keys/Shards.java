@@ -5,6 +5,7 @@ import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.internal.MemoryBudget;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -14,6 +15,7 @@ import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.Stored;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +85,12 @@ public final class Shards {
       counted.declined(Decline.OVERLOADED);
     } else {
       Shard shard = shards.get(numberOf(key.position()));
-      shard.loop().execute(() -> shard.read(key, counted));
+      Runnable read = () -> shard.read(key, counted);
+      if (shared.fronting().isInDoubt(key)) {
+        unlessFronted(shard, read, counted::declined);
+      } else {
+        shard.loop().execute(read);
+      }
     }
   }
 
@@ -107,8 +114,38 @@ public final class Shards {
       counted.declined(Fronting.READ_ONLY);
     } else {
       Shard shard = shards.get(numberOf(position));
-      shard.loop().execute(() -> shard.listings().list(request, counted));
+      Runnable list = () -> shard.listings().list(request, counted);
+      if (shared.fronting().isInDoubt(request.prefix().asKey())) {
+        unlessFronted(shard, list, counted::declined);
+      } else {
+        shard.loop().execute(list);
+      }
     }
+  }
+
+  /** Reads the mark of fronted tables, and then runs one of the two on the shard's loop (F11). */
+  private void unlessFronted(Shard shard, Runnable task, Consumer<Decline> refuse) {
+    read(
+        Fronted.MARK,
+        new Reader() {
+          @Override
+          public void found(Stored mark, long sinceNanos) {
+            if (exists(mark)) {
+              declined(Fronting.NO_DATABASE);
+            } else {
+              shard.loop().execute(task);
+            }
+          }
+
+          @Override
+          public void declined(Decline why) {
+            shard.loop().execute(() -> refuse.accept(why));
+          }
+        });
+  }
+
+  private static boolean exists(Stored stored) {
+    return !stored.version().isAbsent();
   }
 
   /** Counts the readers that have their answers, and those that were shed. */
@@ -205,14 +242,26 @@ public final class Shards {
             begin.run();
           }
         };
-    if (!shared.pauses().holds(write.transaction(), Stage.ARRIVED, shard.loop(), accept)) {
-      shard.loop().execute(accept);
+    Runnable arrive =
+        () -> {
+          if (!shared.pauses().holds(transaction, Stage.ARRIVED, shard.loop(), accept)) {
+            shard.loop().execute(accept);
+          }
+        };
+    if (!byLoader && shared.fronting().isInDoubt(transaction)) {
+      unlessFronted(shard, arrive, why -> counted.accept(refusal(why.refusal(), why.cause())));
+    } else {
+      arrive.run();
     }
   }
 
   private Reply refusal(Refusal why) {
+    return refusal(why, "");
+  }
+
+  private Reply refusal(Refusal why, String cause) {
     shared.counters().add(why == Refusal.OVERLOADED ? Count.SHED : Count.REFUSED_WRITES);
-    return new Reply.Refused(why, shared.ownership().map().epoch());
+    return new Reply.Refused(why, shared.ownership().map().epoch(), cause);
   }
 
   /** What a write counts as in the server's load, in hits. */

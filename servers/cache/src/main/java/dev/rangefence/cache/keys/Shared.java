@@ -10,6 +10,7 @@ import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.cache.stats.KeySamples;
 import dev.rangefence.cache.stats.Latencies;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.AskTable;
 import dev.rangefence.protocol.map.CacheServer;
@@ -47,24 +48,26 @@ public record Shared(
    * tenure is looked at last.
    */
   long locate(Key key) {
-    return vouchFor(key.position(), key.hashCode(), fronting.covers(key), entries.locate(key));
+    return vouchFor(key.position(), key.hashCode(), Fronted.hasPrefix(key), entries.locate(key));
   }
 
   /** The same, given the {@code place} that the index has just given for the key. */
   long vouchFor(AskTable keys, int index, long place) {
-    return vouchFor(keys.position(index), keys.hash(index), fronting.covers(keys, index), place);
+    boolean underSql = Fronted.hasPrefix(keys.bytes(), keys.offset(index), keys.length(index));
+    return vouchFor(keys.position(index), keys.hash(index), underSql, place);
   }
 
-  private long vouchFor(long position, int hash, boolean fronted, long place) {
+  /** No absence under {@code sql/} is vouched for: its table may be fronted by now (F11). */
+  private long vouchFor(long position, int hash, boolean underSql, long place) {
     long tenureId = ownership.unbrokenTenureIdAt(position);
     if (tenureId == 0) {
       return Entries.NOWHERE;
     }
-    long label = fronted ? fronting.labelIn(tenureId) : tenureId;
+    long label = underSql ? fronting.labelIn(tenureId) : tenureId;
     if (place != Entries.NOWHERE && Hits.belongsTo(entries.at(place), label)) {
-      return place;
+      return underSql && entries.at(place).version().isAbsent() ? Entries.NOWHERE : place;
     }
-    return !fronted
+    return !underSql
             && keySets.ruleOut(position, hash, tenureId)
             && ownership.unbrokenTenureIdAt(position) == tenureId
         ? Entries.ABSENT

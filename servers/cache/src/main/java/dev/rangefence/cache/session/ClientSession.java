@@ -1,7 +1,6 @@
 package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.keys.Decline;
-import dev.rangefence.cache.keys.Fronting;
 import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.LoopDelay;
 import dev.rangefence.cache.keys.Shards;
@@ -100,8 +99,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   /** Refuses the call if not. Ask on arrival, and again before a reply that has waited. */
   boolean mayAnswer(long call, Request request) {
     Decline objection = permission.objectionTo(request);
-    Decline why =
-        objection == null && shared.fronting().isWrite(request) ? Fronting.READ_ONLY : objection;
+    Decline why = objection == null ? shared.fronting().objectionTo(request) : objection;
     if (why != null) {
       refuse(call, why);
     }
