@@ -5,6 +5,7 @@ import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Versioned;
+import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Address;
@@ -20,15 +21,19 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
@@ -91,7 +96,7 @@ final class CheckedReaders implements AutoCloseable {
     this.redis = new Jedis(gateway.host(), gateway.port());
     Map<String, Function<List<Key>, List<String>>> ways = new LinkedHashMap<>();
     ways.put("getAll", keys -> texts(leasing.getAll(keys)));
-    ways.put("getAll without copies", keys -> texts(plain.getAll(keys)));
+    ways.put("getAll without copies", this::getAllWithoutCopies);
     ways.put(
         "snapshot", keys -> texts(leasing.snapshot(view -> keys.stream().map(view::get).toList())));
     ways.put("get", keys -> texts(List.of(leasing.get(keys.getLast()))));
@@ -118,6 +123,20 @@ final class CheckedReaders implements AutoCloseable {
     return answers.stream().map(answer -> answer.value().toUtf8()).toList();
   }
 
+  private @Nullable List<String> attempt(Function<List<Key>, List<String>> way, List<Key> keys) {
+    try {
+      return way.apply(keys);
+    } catch (ReadException | JedisException e) {
+      failed.increment();
+      lastFailure = e.toString();
+      return null;
+    }
+  }
+
+  private List<String> getAllWithoutCopies(List<Key> keys) {
+    return texts(plain.getAll(keys));
+  }
+
   private List<String> mget(List<Key> keys) {
     if (redis.isBroken()) {
       redis.close();
@@ -129,8 +148,7 @@ final class CheckedReaders implements AutoCloseable {
   private void readOn(Function<List<Key>, List<String>> way, RandomGenerator random) {
     while (!closed) {
       // A crash ends the connection, so the two queries of a check are of one life.
-      try (Connection connection =
-              DriverManager.getConnection(url + "&targetServerType=primary&hostRecheckSeconds=0");
+      try (Connection connection = connect();
           PreparedStatement query = connection.prepareStatement(QUERY)) {
         while (!closed) {
           check(way, Pairs.toRead(random), query);
@@ -139,6 +157,48 @@ final class CheckedReaders implements AutoCloseable {
       } catch (SQLException down) {
         Waiting.sleep(Duration.ofMillis(10));
       }
+    }
+  }
+
+  Connection connect() throws SQLException {
+    return DriverManager.getConnection(url + "&targetServerType=primary&hostRecheckSeconds=0");
+  }
+
+  /** Checks each quiet pair now, so that an episode need not hope for a reader to come by. */
+  void checkQuietPairs() throws SQLException {
+    try (Connection connection = connect();
+        PreparedStatement query = connection.prepareStatement(QUERY)) {
+      for (int pair = Pairs.FIRST_QUIET; pair < Pairs.READ_IN_MAIN; pair++) {
+        check(this::getAllWithoutCopies, pair, query);
+      }
+    }
+  }
+
+  /**
+   * Reads many pairs at once, with each one's keys far apart, until it has seen so many states of
+   * the table. The writers go on, so a read that is not of one instant is nearly always torn.
+   */
+  void checkWideReads(int states) {
+    int pairs = Pairs.READ_IN_MAIN;
+    List<Key> keys =
+        IntStream.range(0, 2 * pairs)
+            .mapToObj(i -> Pairs.keysOf(i % pairs).get(i / pairs))
+            .toList();
+    Set<List<String>> seen = new HashSet<>();
+    BooleanSupplier read =
+        () -> {
+          List<String> values = attempt(this::getAllWithoutCopies, keys);
+          if (values == null) {
+            return false;
+          }
+          checked.increment();
+          if (!values.subList(0, pairs).equals(values.subList(pairs, 2 * pairs))) {
+            torn.add("%tT.%<tL: a getAll of %d pairs".formatted(System.currentTimeMillis(), pairs));
+          }
+          return seen.add(values) && seen.size() == states;
+        };
+    if (!Waiting.until(Duration.ofMinutes(1), read)) {
+      throw new ClusterException("the table does not change");
     }
   }
 
@@ -155,12 +215,8 @@ final class CheckedReaders implements AutoCloseable {
       throws SQLException {
     query.setInt(1, pair);
     Seen before = Seen.by(query);
-    List<String> values;
-    try {
-      values = way.apply(Pairs.keysOf(pair));
-    } catch (ReadException | JedisException e) {
-      failed.increment();
-      lastFailure = e.toString();
+    List<String> values = attempt(way, Pairs.keysOf(pair));
+    if (values == null) {
       return;
     }
     long after = Seen.by(query).number();

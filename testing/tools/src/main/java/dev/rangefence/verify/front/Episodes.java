@@ -7,15 +7,20 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.front.FrontAdmin;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** The faults and changes of a run. Each leaves everything running. */
 final class Episodes {
   interface Episode {
-    void play(Episodes stage) throws IOException;
+    void play(Episodes stage) throws IOException, SQLException;
   }
 
   static final SequencedMap<String, Episode> ALL = new LinkedHashMap<>();
@@ -23,6 +28,7 @@ final class Episodes {
   static {
     ALL.put("stall", Episodes::stallAfterAcknowledgement);
     ALL.put("bulk", stage -> stage.database.psql(Pairs.update("true")));
+    ALL.put("no-relay", Episodes::commitWithNoRelay);
     ALL.put("paused-client", Episodes::pauseClient);
     ALL.put("killed-client", stage -> stage.client.restart());
     ALL.put("paused-owner", stage -> pause(stage.server(false)));
@@ -46,10 +52,23 @@ final class Episodes {
   static final Set<String> READS_MAY_FAIL =
       Set.of("rewrite", "truncate", "detach", "remove", "crash", "promotion", "new-cluster");
 
+  private static final String TAKE_THE_SEAT =
+      """
+      do $$ begin
+        while not pg_try_advisory_lock(1380339200, 1) loop
+          perform pg_terminate_backend(pid) from pg_locks where classid = 1380339200 and objid = 1;
+          perform pg_sleep(0.005);
+        end loop;
+      end $$
+      """;
+  private static final String WRITER_BACKS_OFF =
+      "select from pg_stat_activity where application_name = 'psql' and wait_event = 'PgSleep'";
+
   private final LocalCluster cluster;
   private final ApplicationDatabase database;
   private final FrontAdmin admin;
   private final Writers writers;
+  private final CheckedReaders readers;
   private final ReaderProcess client;
   private final int stallSeconds;
 
@@ -58,22 +77,49 @@ final class Episodes {
       ApplicationDatabase database,
       FrontAdmin admin,
       Writers writers,
+      CheckedReaders readers,
       ReaderProcess client,
       int stallSeconds) {
     this.cluster = cluster;
     this.database = database;
     this.admin = admin;
     this.writers = writers;
+    this.readers = readers;
     this.client = client;
     this.stallSeconds = stallSeconds;
   }
 
-  private void stallAfterAcknowledgement() {
-    database.psql(
-        Pairs.update(Pairs.QUIET)
-            + "set constraints all immediate; select pg_sleep("
-            + stallSeconds
-            + ")");
+  private void stallAfterAcknowledgement() throws SQLException {
+    try (Connection connection = readers.connect();
+        Statement writer = connection.createStatement()) {
+      writer.execute("begin;" + Pairs.update(Pairs.QUIET) + "set constraints all immediate");
+      Waiting.sleep(Duration.ofSeconds(stallSeconds));
+      readers.checkQuietPairs();
+      writer.execute("commit");
+    }
+    readers.checkQuietPairs();
+  }
+
+  /** Ends the relay's session, and keeps its seat until a writer has tried three rounds. */
+  private void commitWithNoRelay() throws SQLException {
+    readers.checkQuietPairs();
+    CompletableFuture<Void> commit;
+    try (Connection connection = readers.connect();
+        Statement usurper = connection.createStatement()) {
+      usurper.execute(TAKE_THE_SEAT);
+      commit = CompletableFuture.runAsync(this::updateQuietPairs, Thread::startVirtualThread);
+      while (!commit.isDone() && !hasRows(usurper, WRITER_BACKS_OFF)) {
+        Waiting.sleep(Duration.ofMillis(10));
+      }
+    }
+    commit.join();
+    readers.checkQuietPairs();
+  }
+
+  private static boolean hasRows(Statement statement, String query) throws SQLException {
+    try (ResultSet rows = statement.executeQuery(query)) {
+      return rows.next();
+    }
   }
 
   private void updateQuietPairs() {
@@ -133,6 +179,7 @@ final class Episodes {
   private void pauseFronting() {
     admin.pause(Pairs.NAME);
     Waiting.sleep(Duration.ofSeconds(4));
+    readers.checkWideReads(30);
     updateQuietPairs();
     admin.resume(Pairs.NAME);
   }

@@ -14,6 +14,7 @@ import dev.rangefence.verify.front.CheckedReaders.Tally;
 import dev.rangefence.verify.report.Finding;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +79,8 @@ public record FrontRun(
       int played = 0;
       Writers writers = new Writers(database);
       try (writers) {
-        Episodes stage = new Episodes(cluster, database, admin, writers, other, stallSeconds);
+        Episodes stage =
+            new Episodes(cluster, database, admin, writers, readers, other, stallSeconds);
         RandomGenerator random = new SplittableRandom(seed);
         long endNanos = System.nanoTime() + duration.toNanos();
         awaitLeases(cluster, database, readers);
@@ -104,7 +106,7 @@ public record FrontRun(
             }
           }
         }
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | SQLException e) {
         mishaps.add(e.toString()); // What was read until then is still worth judging.
       }
       Tally tally = readers.tally().plus(other.tally());

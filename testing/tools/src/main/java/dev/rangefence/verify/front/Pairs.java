@@ -17,7 +17,9 @@ final class Pairs {
   static final String NEXT = "greatest(n + 1, (extract(epoch from now()) * 1e6)::bigint)";
 
   static final int BUSY = 24;
-  static final String QUIET = "id between 32 and 39";
+  static final int FIRST_QUIET = 32;
+  static final int READ_IN_MAIN = 40;
+  static final String QUIET = "id >= %d and id < %d".formatted(FIRST_QUIET, READ_IN_MAIN);
 
   /** {@code lives} is unlogged, so a crash empties it. */
   static final String SCHEMA =
@@ -29,7 +31,6 @@ final class Pairs {
       create unlogged table lives as select now() since
       """;
 
-  private static final int READ_IN_MAIN = 40;
   private static final int FIRST_DETACHABLE = 1000;
 
   private Pairs() {}

@@ -10,7 +10,7 @@ public enum Sabotage {
   PROBE("stall", "probe", "pg_try_advisory_xact_lock(intent(", "0 <> (intent("),
 
   /** A writer goes on after one round, whether or not its keys were dropped (F4). */
-  WAIT("paused-owner", "tell", "acknowledged := not", "acknowledged := true or"),
+  WAIT("no-relay", "tell", "acknowledged := not", "acknowledged := true or"),
 
   /** The keys that are read together each get a snapshot of their own (F6). */
   TOGETHER("pause", "read", "STABLE", "VOLATILE");
