@@ -3,7 +3,7 @@
 ## The problem
 
 Tried as a catalog's platform team would try it, Rangefence was not adopted, above all because the team had to give up its tables, joins and transactions.
-None of the caches that we compared is both fresh and in front of existing tables. The rules that came of this are F1 to F10 in `docs/internals/protocol.md`.
+None of the caches that we compared is both fresh and in front of existing tables. The rules that came of this are F1 to F11 in `docs/internals/protocol.md`.
 
 ## The mark
 
@@ -60,12 +60,61 @@ At first, `--front` alone gave the prefix its meaning. A server without it answe
 | Option | |
 |---|---|
 | Reserve the prefix in every cluster | It breaks users' stored keys. |
-| A marker key in storage | It survives `recover`. But every cached absence, key set and write would have to follow it. |
+| A marker key in storage | It survives `recover`. But every cached absence, key set and write would have to follow it. Added later: see the next section. |
 | The first server with `--front` reserves it | One mistaken flag would hide stored keys for good, and `front add` could succeed while no server knew. |
 | The controllers hand out the address | It holds a password, and linked servers have no driver. |
 | **`front add` reserves it in the controllers' log, after looking for stored keys** | Chosen (F10). The look reads every key, since keys are stored by their hashes. |
 
 A reservation never ends. So one server's word can restore it after `recover`, and after `front remove` a reader gets an error, where "not found" might be taken for "no restrictions".
+
+## A server that never hears of the reservation
+
+The reservation left a wrong answer. A server without `--front` that was cut off before it lost its lease, but still said "not found" as a backup (C2).
+So did any server without `--front` in a restored cluster, or after `recover` if no server that knew was still running.
+
+| Option | |
+|---|---|
+| `front add` waits for every server that ever had a lease | The controllers cannot tell a dead one from one that is cut off, so it would wait for ever. |
+| Such a server answers under `sql/` only within the controllers' term | Users' keys there would fail in every outage of the controllers. It does nothing for `recover` or a restore. |
+| Clients learn of the reservation | A client can be cut off with the server. |
+| A hidden key, which the controllers read in `recover` | Backups leave hidden keys out, and the cut-off server would still need a rule. |
+| **An ordinary stored key, which such a server reads itself** | Chosen (F11). One rule covers all three cases, with no new message or format. |
+
+We had rejected a mark because every cached absence would have to follow it. They need not, if there are none: no absence under `sql/` is a hit.
+Then each "not found" there follows a read of the mark that began after the request, and so the request began before `front add` returned. No clock is involved.
+We first meant to keep cached absences and outwait the cut-off owner. But storage extends its lease until a fence is in (L10), and that would have left the other two cases open.
+
+Only a cluster that uses `sql/` for keys of its own pays: their absences are not cached, and a miss or write takes one more read. Values that exist are hits as before.
+For any other key, a hit now compares up to four bytes where it read a volatile flag, and a write lists its keys once more. We did not time either.
+`UnheardReservationTest` plays the cut-off and `recover`, and gets "not found" in both once the mark is ignored.
+
+## A superuser who turns event triggers off
+
+With `event_triggers=off`, a superuser's DDL gave stale reads for 0.4 s, until the next lease saw the table's new shape. This stays an assumption.
+
+A hit sends nothing to the database. So a commit that changes a value must be made to wait, and PostgreSQL has two ways: our code runs in its session, or it needs a lock that we hold.
+We tried PostgreSQL 18.6 with all four kinds of DDL event trigger and the row trigger set to `ENABLE ALWAYS`, the parameter set on for the database, and the right to set it revoked.
+
+| A superuser, after `set event_triggers=off` | Our code that ran | Its strongest lock on the table |
+|---|---|---|
+| A plain `UPDATE`, as the control | The row trigger | Row exclusive |
+| `ALTER ... TYPE ... USING n + 1` | None | Access exclusive |
+| `DISABLE TRIGGER`, then `UPDATE` | None | Share row exclusive |
+| Renames the schema, and makes another with the same names | None | None |
+| Disables the trigger by updating `pg_trigger`, then `UPDATE` | None | Row exclusive, as any writer |
+
+So the first way is shut, and no lock on the table stops the last two. Locks on catalog rows might. But a lock belongs either to a session or to a prepared transaction.
+A session's lock goes at once when the session is ended, while leases that were granted under it run on, so the window is back.
+A prepared transaction's lock stays until somebody ends it, so it would block every migration and hold back vacuum for as long as Rangefence is down.
+A session's lock on the table would make the second and third rows rarer, not impossible. It would also make all DDL wait 2.3 s, or fail under a shorter `lock_timeout`. We did not build it.
+
+## Controls that relied on luck
+
+Each control of `verify front` takes a rule out, and must then see a wrong read. They waited for a random reader to come by at the right instant.
+In one run on two full cores, they saw 200 or more stale reads without the probe, 21 without the wait, and just 3 torn reads without the one statement. At a mean of 3, one run in twenty sees none.
+
+The episodes now make those moments, in the ordinary run too. `stall` reads its keys before and after its commit. `no-relay` keeps the relay's seat empty, so a writer that does not wait leaves stale entries for good.
+`pause` reads 40 pairs at once, with each pair's keys 40 apart, until it has seen 30 states of the table.
 
 ## Whose code the event triggers run
 
@@ -87,4 +136,4 @@ So do short stories with no faults, in which no later write drops the stale key.
 
 - All tables share one generation, so DDL on one empties the others.
 - They share a server's four readers too, so a table that DDL has locked slows the others' misses.
-- A server without `--front` that was cut off from the controllers before the reservation loses its lease, but still answers from storage as a backup.
+- Linked servers refuse fronted keys. They have no PostgreSQL driver, and each would need six direct connections.

@@ -24,7 +24,15 @@ A round's end could have been the proof, with no tickets. But one paused client 
 | 8 ordinary hits, µs | 163 to 190 | 223, 191, 183 |
 
 So the first sitting met the targets but for one run, and **the second missed all three for writers.** Between the two, the schema was split and drops began to outwait warranties.
-We suspect the machine, but did not time the two builds alternately, so a regression is not ruled out. Nor did we time a cluster that fronts nothing, which pays one volatile read for each key.
+We suspected the machine, and a third sitting bears that out. It ran the later build again, once that load was gone:
+
+| Run | Added to a commit, ms | Commits a second | The same with no triggers | 100,000 rows, s | 8 hits, fronted and ordinary, µs | The catalog's check and SQL's, µs |
+|---|---|---|---|---|---|---|
+| 1 | 0.80 | 4,196 | 34,741 | 2.71 | 157, 141 | 15, 204 |
+| 2 | 1.17 | 3,163 | 46,133 | 4.37 | 165, 211 | 25, 200 |
+| 3 | 1.23 | 3,102 | 36,901 | 3.45 | 151, 163 | 13, 175 |
+
+**The target of 3,500 commits a second is missed in two runs of three,** by about a tenth. The others are met. We did not time the two builds alternately.
 
 We did not time the prototype's gate beside this one, so the rounds' own gain is not measured.
 
