@@ -58,7 +58,8 @@ final class Writers implements AutoCloseable {
   Writers(ApplicationDatabase database) throws IOException {
     this.database = database;
     this.pooler = startPooler(database);
-    start(BUSY_PAIR + "commit;", "-c2", "-Mprepared");
+    // A thread each: preparing blocks it, perhaps behind DDL that waits for the other client.
+    start(BUSY_PAIR + "commit;", "-c2", "-j2", "-Mprepared");
     start(BUSY_PAIR + "commit;", "-c2", "-p" + database.poolerPort());
     start(QUIET_PAIR + "commit;", "-c2", "-p" + database.poolerPort());
     start(BUSY_PAIR + SAVEPOINT);
