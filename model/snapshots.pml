@@ -1,5 +1,5 @@
 /*
- * One read of two keys while they are written: rules S1 to S4, S8, R9 and B1 of docs/internals/protocol.md.
+ * One read of two keys while they are written: rules S1 to S4, S8 and B1 of docs/internals/protocol.md.
  * That an entry is storage's latest is the result of ownership.pml, and that a leased copy is, of
  * read-leases.pml. Both are taken for granted here.
  *
@@ -312,7 +312,7 @@ inline record(k, what, start, finish) {
 
 inline receive(k) {
   now++;
-  assert(k == 1 || now >= sentAt + warranty || answer[0] == truth[0]);    /* R9: it is a lease */
+  assert(k == 1 || now >= sentAt + warranty || answer[0] == truth[0]);    /* S8: it still holds */
   record(k, answer[k], began(k), lasted + (k == 0) * warranty);      /* S8 */
   warranty = (k == 0 -> 0 : warranty);
   together = simultaneous;

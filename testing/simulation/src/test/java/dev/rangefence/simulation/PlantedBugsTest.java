@@ -211,12 +211,6 @@ class PlantedBugsTest {
   }
 
   @Test
-  void withAWarrantyIgnoredByAWriteACrowdReadsStaleCopies() {
-    Mutant mutant = new Mutant("cache.leases.Warranties", "outwait", PlantedBugsTest::returnDone);
-    assertThat(mutant.failureOf(WarrantyStory.class, "crowd")).contains("a stale read");
-  }
-
-  @Test
   void withAnswersNewerThanItsStartAcceptedALinkedReadIsTorn() {
     assertCaught(
         "ONE_INSTANT",

@@ -226,31 +226,6 @@ class SnapshotStoriesTest {
     assertThat(reader.stats().secondRounds()).isEqualTo(before);
   }
 
-  /** The first 32 get leases, and the others warranties that serve as leases (R9). */
-  @Test
-  void aCrowdReadsItsCopiesUnderWarrantiesAndThenTheNextVersion() {
-    writeUnderACrowd();
-  }
-
-  void writeUnderACrowd() {
-    List<RangefenceClient> crowd =
-        SimCluster.names("crowd", 40).stream().map(name -> client(name, Copies.BOTH)).toList();
-    put(ADA, "member");
-    world.runFor(ofMillis(100));
-    for (int i = 0; i < 3; i++) {
-      crowd.stream().map(each -> each.getAsync(ADA)).toList().forEach(this::soon);
-    }
-    assertThat(crowd).allMatch(each -> each.stats().local() > 0);
-
-    put(ADA, "removed");
-
-    assertThat(crowd.stream().map(each -> each.getAsync(ADA)).toList())
-        .map(read -> text(soon(read)))
-        .as("a stale read")
-        .containsOnly("removed");
-    assertThat(crowd.stream().mapToLong(each -> each.stats().recalls()).sum()).isEqualTo(32);
-  }
-
   /** The reader then asks for warranties (S8), and so many others do that it gets them. */
   private void meetAYoungAnswerSlowly() {
     readWhile(() -> writer.putAsync(SECRET, Bytes.utf8("private")));

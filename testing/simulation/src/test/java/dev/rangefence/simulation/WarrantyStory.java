@@ -11,11 +11,7 @@ public final class WarrantyStory {
     SnapshotStoriesTest stories = new SnapshotStoriesTest();
     stories.giveTheKeysTwoOwners();
     try {
-      if (story.equals("crowd")) {
-        stories.writeUnderACrowd();
-      } else {
-        stories.raceUnderAWarranty(story.equals("move"));
-      }
+      stories.raceUnderAWarranty(story.equals("move"));
       return null;
     } catch (AssertionError failure) {
       return failure.getMessage();

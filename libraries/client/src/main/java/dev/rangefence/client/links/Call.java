@@ -9,7 +9,7 @@ public abstract class Call {
   /** The clocks just before the request left, from which its reply's lease counts (R1). */
   public long sentNanos;
 
-  public long sentMillis;
+  long sentMillis;
 
   /** The clocks once the reply in hand had arrived, the wall clock read last. */
   public long repliedNanos;

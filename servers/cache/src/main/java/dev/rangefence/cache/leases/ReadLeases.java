@@ -35,11 +35,6 @@ public final class ReadLeases {
   /** One in so many holders may be barred at a time, and two in any case. */
   private static final int HOLDERS_PER_BAR = 8;
 
-  /** A key that has changed so lately is expected to change again. */
-  private static final long YOUNG_NANOS = 2_000_000_000;
-
-  private static final int AGES_PER_TERM = 4;
-
   private final AtomicReferenceArray<@Nullable LeaseRows> bySlice =
       new AtomicReferenceArray<>(Slices.COUNT);
   private final long limitBytes;
@@ -123,16 +118,6 @@ public final class ReadLeases {
    */
   public void tenureEnded(Interval interval) {
     recall(interval);
-  }
-
-  /**
-   * The term of the warranty that a key's next holder should get in place of a lease, or 0 (R9). A
-   * crowd's recalls would hold up the owner and the write for longer. The term grows with the
-   * version's age, so a writer that follows its own last write hardly waits.
-   */
-  public long fixedTermNanos(long position, int hash, long ageNanos) {
-    long id = idAt(position, hash);
-    return ageNanos < YOUNG_NANOS && rowsOf(id).isCrowded(id) ? AGES_PER_TERM * ageNanos : 0;
   }
 
   /** The number of pairs of key and holder. */

@@ -207,8 +207,7 @@ final class ReadCall {
           long version = entry.versionValue();
           long ageNanos = Ages.of(instantNanos, sinceNanos);
           boolean leased =
-              grants.isToLease(keys, index, ageNanos)
-                  && grants.lease(keys, index, version, ageNanos, hits);
+              grants.isToLease(keys, index, ageNanos) && grants.lease(keys, index, version, hits);
           if (version == Version.ABSENT.value()) {
             answers.absent(index, leased, ageNanos, hits.absence(keys, index, sinceNanos));
           } else if (!answerWithNoValue(
@@ -439,15 +438,14 @@ final class ReadCall {
         boolean leased =
             isPage()
                 ? offerStands != null && grants.leasePage(key, offerStands)
-                : wantsLease && grants.lease(keys, 0, version, ageNanos, hits);
+                : wantsLease && grants.lease(keys, 0, version, hits);
         if (stored.version().isAbsent()) {
           one.absent(index, leased, ageNanos, Absence.of(stored.version(), bound).encode());
         } else if (!answerWithNoValue(
             one, index, heldVersion, version, value.length(), leased, ageNanos)) {
           one.found(index, leased, ageNanos, version, value);
         }
-        long leaseNanosLeft = hits.leaseNanosLeft();
-        send(one, false, leaseNanosLeft, trace(), grants.warrantyNanos(one, keys, leaseNanosLeft));
+        send(one, hits.leaseNanosLeft(), trace());
       }
     }
 
