@@ -116,6 +116,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Retries on a beat](retries-on-a-beat.md) | Not shipped |
 | [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
 | [A stall that lasts](a-stall-that-lasts.md) | Shipped |
+| [Warranties on trial](warranties-on-trial.md) | Shipped |
 
 ## Ownership and moves
 

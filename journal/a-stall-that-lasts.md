@@ -1,6 +1,6 @@
 # A stall that lasts
 
-Status: current. Evidence: traces of real processes, and the simulation of a fleet. The gains of the three rules are proven in simulation, and only partly on real processes.
+Status: current, but R9 was removed after [a trial on real processes](warranties-on-trial.md), which S8 passed. Evidence: traces of real processes, and the simulation of a fleet. The gains of the three rules are proven in simulation, and only partly on real processes.
 
 ## The problem
 
