@@ -2,7 +2,7 @@
 
 The checks were written from the design and the manual, apart from the code, and all judgements are model-labelled.
 They ran on one machine, as real processes. The scripts were rough and are not kept, so this entry says what each did.
-[A second check](#a-second-check) covers what came after f7df50ab.
+[A second check](#a-second-check) covers what came after f7df50ab, and [the last check](#the-last-check) covers fronted tables and the finished system.
 
 ## What is promised, and what checked it
 
@@ -148,3 +148,55 @@ Each test, scenario, model and audit check that lost lines was compared with its
 - `FanOutTest.quietLinks` failed at 14.27 messages a query, against 14. That limit now only aborts the test, and the hard limits on its parts add up to 15. After this check, the change that broke it was taken out, and the limit put back.
 - The write flood of the new `OverloadTrialTest` missed two of its five targets, and those two now only abort it. Their hard limits are 1.5 times the waits that were measured.
 - `audit/run --contended` counts as exercised once any read has taken a second round. That does not show that a write was paused (S5).
+
+## The last check
+
+It found one torn read of a fronted table. Each verdict names its commit, and covers no later one.
+
+### What the manual now promises, and what checked it
+
+The five promises stand as above. The same recorder and checker test them.
+
+| Promise | Check |
+|---|---|
+| A fronted key is as fresh as SQL, and one read of several is of one instant | An hour of random faults, below |
+| No server says "not found" for a fronted row | A server that is cut off before the first `front add` |
+| A cache server that remembers a lost write stops a cluster that went back | Every disk is put back while that server is paused |
+| Nodes upgrade from 0.3.2 one at a time, with no failed read | A recorded run with old and new clients |
+| Data of every release opens whole | As in the first check, and also data of f7df50ab and 5fe57bb8 |
+| Earlier bugs stay fixed | The script that first showed each |
+| Speed, scale, Kubernetes, real power loss, and the seven assumptions | **Not checked here** |
+
+### An hour of fronted tables
+
+One cluster of c0aa02b8 ran for 61 minutes with TLS, PostgreSQL 15 and PgBouncer, at a load average of up to 230. Seven SQL writers used savepoints, `COPY`, prepared transactions, `TRUNCATE` and DDL, and asked SQL for their rows after each commit.
+The readers were the Java client with each kind of copies, a linked cache, the gateway, Python and SQL itself. Nodes were killed, paused and cut off, the controllers were recovered, and the database crashed, failed over and was restored.
+
+The checker looks for one instant in each call that explains all its answers. It judged 4,096,581 reads against 134,886 commits, during 17,988 moves. It left out the 70,587 reads that overlapped a loss of the database or began within 2 s of it.
+Another 37,444 reads failed, most of them while their table was not fronted. The slowest commit took 12.4 s.
+
+**One read was torn.** A run of a `snapshot` saw one key from before an `ATTACH PARTITION`, and another from after it. The function that reads several keys runs a query for each, under one snapshot.
+But `ATTACH` does not wait for readers, its rows are older than the snapshot, and a query finds its partitions in the newest catalog. The hour had seven such commands. Earlier runs of 95 minutes in all had missed it.
+
+**Eight reports of stale reads were the checker's mistake.** Three of them were reads by plain SQL. A writer behind the pooler noticed a fail-over only after its next commit, and recorded the two in the wrong order.
+All eight reads began before that commit had ended. The checker now drops such a late record if it changes no row.
+
+### The scripts of earlier bugs
+
+Nobody had run most of them since `create` and `--plain-writes` became necessary. They now create their first cluster, import with `--overwrite`, restore into empty nodes, relabel lost disks, and stop a table's writes with the manual's trigger.
+No limit was changed. The script for moving in still fails with the old `revoke`.
+
+On c0aa02b8, all 13 scripts for the wrong answers of 0.3.2 held. The script that fills a client's heap had 168 reads answered in its control, and no stale read with or without the full heap.
+Two scripts still fail with plain writes on, as the manual says: a stock client that reconnects loses its `WATCH`, and Spring hides a failed `EXEC`.
+Running ten at once beside builds was a mistake: at a load average of 100 to 230, many clusters did not start in time.
+
+### Old data
+
+On c0aa02b8, the data of all three releases opened whole in all 26 ways of the first check's table, on both stores.
+
+### Changed tests
+
+Each listed change up to 45d3d746 was compared with what it replaced, as were 8a38a81a and 77c20bdc. Two ask less than before:
+
+- `BatchesTest` no longer expects 20 writes side by side from a server that has just started, since the window of writes now starts small.
+- `FanOutTest`'s limit of 25 ms for a crowd on a rewritten key went with the leases that met it, and has no successor.
