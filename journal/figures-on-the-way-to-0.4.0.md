@@ -2,6 +2,109 @@
 
 These are the benchmarks' reports for development builds. [Figures, by release](figures-by-release.md) and [release 0.3.2](figures-of-release-0.3.2.md) have the earlier ones.
 
+## The final figures
+
+Commit 45d3d746 ran alone on a virtual machine with 32 AMD EPYC cores.
+
+`bench app-server --against memcached,valkey --tls --quick --objects 300000` ran three times. The host was slightly busy in run 2, and busy in run 3.
+
+```text
+run                                         1            2            3
+waits for host, s                        2.92        20.03       133.35
+
+rangefence
+queries_per_core_second              1713.861     1850.908     1811.111
+queries_per_core_second_in_all       1017.138     1097.019     1037.273
+query_p99_ms                            1.615        1.383        1.479
+spell_query_p99_ms                      4.159        3.887        4.047
+burst_query_p99_ms                      7.807        7.999       12.031
+cold_start_query_p99_ms                63.999       33.023       78.847
+worst_second_query_p99_ms               1.999        1.863        1.695
+stale_reads                                 0            0            0
+torn_queries                                0            0            0
+errors                                      0            0            0
+set_up_errors                               0            0            0
+spell_errors                                0            0            0
+burst_errors                                0            0            0
+cold_start_errors                           0            0            0
+
+memcached
+queries_per_core_second              1276.224      1264.85     1202.404
+queries_per_core_second_in_all       1276.224      1264.85     1202.404
+query_p99_ms                            2.447        2.367        2.559
+spell_query_p99_ms                      2.863        2.655        2.479
+burst_query_p99_ms                      6.271        8.767       33.279
+cold_start_query_p99_ms                18.943       27.647       23.423
+worst_second_query_p99_ms               3.823        2.879        5.887
+stale_reads                                 0            0            0
+torn_queries                                1            2            1
+errors                                      0            0            0
+set_up_errors                               0            0            0
+spell_errors                                0            0            0
+burst_errors                                0            0            0
+cold_start_errors                           0            0            0
+
+valkey
+queries_per_core_second              1159.211     1181.286     1080.671
+queries_per_core_second_in_all       1159.211     1181.286     1080.671
+query_p99_ms                            3.407        2.447        3.519
+spell_query_p99_ms                      4.031        2.527        3.119
+burst_query_p99_ms                    127.999       21.759      827.391
+cold_start_query_p99_ms                24.063       18.815       13.503
+worst_second_query_p99_ms               7.167        3.855       23.039
+stale_reads                                 0            0            0
+torn_queries                                0            0           92
+errors                                      0            0            0
+set_up_errors                               0            0            0
+spell_errors                                0            0            0
+burst_errors                                0            0            0
+cold_start_errors                           0            0            0
+
+valkey-tracking
+queries_per_core_second              1732.258     1807.308     1778.327
+queries_per_core_second_in_all       1732.258     1807.308     1778.327
+query_p99_ms                            3.295        1.807        1.551
+spell_query_p99_ms                      4.255        5.375        1.815
+burst_query_p99_ms                     17.407       17.407       14.847
+cold_start_query_p99_ms                34.047       33.023       54.527
+worst_second_query_p99_ms              30.079       31.999        8.159
+stale_reads                               229          387          320
+torn_queries                                3            1            4
+errors                                      0            0            0
+set_up_errors                               0            0            0
+spell_errors                                0            0            0
+burst_errors                                0            0            0
+cold_start_errors                           0            0            0
+```
+
+`bench WORKLOAD --against memcached-alike --rate 4000 --turns 3 --duration 30s --burst --seed 1` ran once for each workload. All errors came in loading and warm-up.
+[A stall that lasts](a-stall-that-lasts.md) has the earlier figures, of e9763d41 on 16 cores.
+
+```text
+workload                                flash       revoke        crowd
+waits for host, s                        0.74         0.68         0.46
+
+rangefence
+queries_per_core_second              2486.068     2957.526      3817.81
+queries_per_core_second_in_all       1478.954     1849.509     2125.801
+query_p99_ms                           14.335        2.735        1.287
+worst_second_query_p99_ms              36.095       18.815        4.607
+stale_reads                                 0            0            0
+torn_queries                                0            0            0
+errors                                    133           11            0
+set_up_errors                             133           11            0
+
+memcached-alike
+queries_per_core_second              3201.978     4324.028     5444.226
+queries_per_core_second_in_all       3201.978     4324.028     5444.226
+query_p99_ms                            1.607        0.811        0.451
+worst_second_query_p99_ms               6.367        2.255        1.903
+stale_reads                                 0            0            0
+torn_queries                                0            0            0
+errors                                      0            0            0
+set_up_errors                               0            0            0
+```
+
 ## One busy client
 
 `bench app-server --against memcached --tls --quick --objects 300000`, with the two commits in turn, alone on a virtual machine with 32 AMD EPYC cores. Nothing failed.
