@@ -53,6 +53,10 @@ Another model, testing it, found one more kind, by reasoning; its 27 minutes of 
 So one transaction could disable a trigger of a table whose schema had been renamed away, a second could rename the schema back, and the table returned to memory before the first committed. Reads were then stale until the next lease, 0.4 s later.
 Giving such tables a shape would have left the same race with `front add`. Now no generation opens while any DDL transaction is open. The price is that a forgotten one keeps an emptied cache empty.
 
+An hour of random faults then gave one torn read in 4.1 million. F6's statement runs a query for each key. `ATTACH PARTITION` does not exclude readers, and a query is planned by the latest catalog.
+So a later key showed the new partition's old rows, and an earlier key did not. The event trigger could lock the parent, but that lock could deadlock with the application's writers.
+Each row's partition must now belong to the table under the statement's own snapshot. `DdlTest` holds that moment.
+
 ## Whose setting it is
 
 At first, `--front` alone gave the prefix its meaning. A server without it answered "not found", which is a wrong answer, and keys that were stored under `sql/` were hidden.

@@ -54,7 +54,8 @@ begin
     format($body$
       begin
         return (select '[' || coalesce(string_agg(item, ',' order by item collate "C"), '') || ']'
-          from (select to_json(r.*)::text item from (select %s from %s t where %s) r) items);
+          from (select to_json(r.*)::text item from (select %s from %s t where %s
+            and (t.tableoid = %2$L::regclass or rangefence_front.is_part(t.tableoid, %2$L))) r) items);
       end $body$,
       (select string_agg(format('t.%I', part), ', ' order by n)
         from unnest(f.value_columns) with ordinality u(part, n)),

@@ -95,6 +95,17 @@ begin
   return parts;
 end $$;
 
+-- Whether it belongs to the table under this snapshot. A query is planned by the latest catalog, and so
+-- would show the rows of a partition that was attached after an earlier key had been read.
+create function is_part(part oid, root regclass) returns boolean
+language plpgsql stable set plan_cache_mode = force_generic_plan as $$
+begin
+  while part <> root loop
+    part := (select min(inhparent) from pg_inherits where inhrelid = part);
+  end loop;
+  return part is not null;
+end $$;
+
 -- A row for each key, all of one snapshot. It stops after 16 MiB.
 create function read(keys text[], out value text, out refusal text) returns setof record
 language plpgsql stable set search_path from current set timezone = 'UTC' set datestyle = 'ISO'

@@ -54,6 +54,35 @@ final class DdlTest extends Stage {
   }
 
   @Test
+  void aPartitionThatIsAttachedBetweenTwoKeysOfAReadIsInNeither() throws Exception {
+    owner.run(
+        """
+        create table t(id int, side int) partition by list (side);
+        create table early partition of t for values in (0);
+        insert into t values (1, 0), (2, 0);
+        create table late as select id, 1 side from t
+        """);
+    admin.add("t", "t", List.of("id"), List.of("side"));
+    rewrite(
+        "read",
+        "parts := parts_of",
+        "perform pg_advisory_xact_lock(7) where key = 'acl/1'; parts := parts_of");
+    superuser.run("select pg_advisory_lock(7)");
+    Session reader = login("owner");
+    String sql = "create temp table seen as select * from rangefence_front.read('{t/1,acl/1,t/2}')";
+    CompletableFuture<Void> read = begin(reader, sql);
+    await("exists (select from pg_locks where not granted and objid = 7)");
+
+    owner.run("alter table t attach partition late for values in (1)");
+    superuser.run("select pg_advisory_unlock(7)");
+    read.join();
+
+    assertThat(reader.text("select string_agg(value, '') from seen where value ~ 'side'"))
+        .contains("[{\"side\":0}][{\"side\":0}]");
+    assertThat(read("t/2")).isEqualTo("[{\"side\":0},{\"side\":1}]");
+  }
+
+  @Test
   void otherDdlLeavesTheGenerationOpen() throws Exception {
     long generation = standing().generation();
     owner.run(
