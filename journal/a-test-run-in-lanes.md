@@ -89,3 +89,8 @@ A pass says little about a test that draws unseeded numbers, so we read each new
 | `TwoHistoriesIT` | The same order, and that a follower stores a position before it is killed | It waits for both |
 | `VisitTest` | That a loop's thread is asleep after 100 ms | A refused visit is tried again |
 | `FrontControlsIT` | A control had to see a torn read, and saw 3. About one run in twenty would have seen none | It saw 58 |
+
+The next whole run took 1,504 s, and failed two older tests.
+
+- `RecordAndCheckIT` injects no fault, but puts two scenarios' load on a cold cluster, and had four cores. The checker rightly refused histories that were not tied to within a second. On four cores the ties were 225 to 623 ms at c0aa02b8, and 249 ms to over a second at 45d3d746, in four runs each. It now owns eight cores, like the other tests with a cluster under load. Its load and limits are the same.
+- `UnfitLeaderTest` waited a minute for a leader behind a firewall to notice that. We did not find the cause. Any inquiry counts as a sign that the leader can be dialled, even a stranger's, which is one guess.

@@ -20,7 +20,7 @@ SECONDS = {name: float(time) for name, time in map(str.split, TIMES)}
 
 # The tests that race real timeouts, and how many cores each owns. The first match counts.
 REAL_TIME = {
-    r"\.(Alerts|Bench|Crash|Maintenance)IT$": 8,  # A cluster under load, as in a scenario.
+    r"\.(Alerts|Bench|Crash|Maintenance|RecordAndCheck)IT$": 8,  # A cluster under load.
     r"IT$": 4,
     r"^raft/|^postgres/|^front/": 2,  # They mostly wait.
 }
