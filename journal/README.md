@@ -115,6 +115,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [One queue for each storage group](one-queue-for-each-storage-group.md) | Not shipped |
 | [Retries on a beat](retries-on-a-beat.md) | Not shipped |
 | [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
+| [A flood that fills every window at once](a-flood-that-fills-every-window.md) | Shipped |
 | [A stall that lasts](a-stall-that-lasts.md) | Shipped |
 | [Warranties on trial](warranties-on-trial.md) | Shipped |
 

@@ -47,7 +47,7 @@ With 16 cores, `verify surplus` committed 99% of its capacity at four times that
 
 ## A window that follows the delay
 
-This replaces the aim of 60 ms and the floor of 32 KiB above, and the two points that were left.
+This replaces the aim of 60 ms and the floor of 32 KiB above, and the two points that were left. Its own curve and first size have [changed since](a-flood-that-fills-every-window.md).
 
 We first measured what a queue buys. One cluster had its three storage nodes on one core and 25,000 writes a second offered, and we changed the window's rule every 12 s.
 

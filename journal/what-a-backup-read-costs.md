@@ -1,5 +1,7 @@
 # What a backup's read costs a starved cluster
 
+Status: the fixed wait of 2 s and the collapse of 288 loops are [outdated](a-flood-that-fills-every-window.md).
+
 Evidence: `StallTest`, `bin/simulate overloads`, and the rig of [real processes](misses-that-collapsed-storage.md).
 We adapted that rig to pin its nodes to cores, where it had used CPU quotas. For the stall, nine cache servers share one core, and 60 clients offer 5,000 queries of ten keys a second.
 For the kill, the six survivors share one core under 8,300 queries a second, and the three victims have another. Ranges move 500 times a minute throughout.
