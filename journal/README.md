@@ -24,7 +24,6 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | Entry | Status |
 |---|---|
 | [A thin transport, and a loop that is a lock](a-thin-transport.md) | Shipped |
-| [A burst waits for the client's lock](a-burst-waits-for-the-lock.md) | Not shipped |
 | [What a read costs in the client](a-flat-read-path.md) | Shipped |
 | [A flat hit and a flat write on the server](a-flat-server.md) | Shipped |
 | [How near the server's hit path can come to a bare one](the-servers-hit-path.md) | Shipped |
@@ -115,9 +114,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [One queue for each storage group](one-queue-for-each-storage-group.md) | Not shipped |
 | [Retries on a beat](retries-on-a-beat.md) | Not shipped |
 | [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
-| [A flood that fills every window at once](a-flood-that-fills-every-window.md) | Shipped |
-| [A stall that lasts](a-stall-that-lasts.md) | Shipped |
-| [Warranties on trial](warranties-on-trial.md) | Shipped |
+| [A stall that lasts](a-stall-that-lasts.md) | Partly outdated |
 
 ## Ownership and moves
 
@@ -179,7 +176,6 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [What JRaft really does](checking-jraft.md) | Shipped |
 | [A log that outruns its snapshots](a-bounded-log.md) | Shipped |
 | [A copy that outlives its leader](a-copy-that-outlives-its-leader.md) | Shipped |
-| [A slow storage node](a-slow-storage-node.md) | Shipped |
 | [A lease for storage's leaders](a-lease-for-storage-leaders.md) | Shipped |
 | [When a storage leader fails, or a follower catches up](a-storage-leader-fails.md) | Shipped |
 | [A leader with slow links makes way](a-leader-with-slow-links.md) | Shipped |
@@ -308,8 +304,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Which rule explains each miss of the read path](what-explains-the-misses.md) | Record |
 | [Figures, by release](figures-by-release.md) | Partly shipped |
 | [Release 0.3.2 under the new benchmarks](figures-of-release-0.3.2.md) | Record |
-| [Figures on the way to 0.4.0](figures-on-the-way-to-0.4.0.md) | Record |
 | [What the fixes after 7c8a25b4 cost in speed](what-the-fixes-cost.md) | Record |
+| [Figures on the way to 0.4.0](figures-on-the-way-to-0.4.0.md) | Record |
 
 ## Many machines
 
