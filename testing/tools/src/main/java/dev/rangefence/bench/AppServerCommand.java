@@ -182,7 +182,7 @@ final class AppServerCommand implements Callable<Integer> {
         Stage stage = new Stage(cores, systemOptions, runOptions, progress())) {
       Map<Contender, AppServerRun> runs = prepare(stage, data, cores);
       for (int round = 0; round < turns; round++) {
-        takeTurns(runs, floor, cores);
+        takeTurns(round % dev.rangefence.core.internal.Knob.COUNT == 0 ? runs : Map.of(Contender.RANGEFENCE, runs.get(Contender.RANGEFENCE)), floor, cores);
       }
       for (int round = 0; round < coldStarts; round++) {
         for (AppServerRun run : runs.values()) {

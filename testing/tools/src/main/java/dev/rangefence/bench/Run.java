@@ -275,6 +275,9 @@ final class Run {
     system.takeMoves(tally.moves);
     tally.addRise(before, totals());
     allSteps.add(tally);
+    if (contender == Contender.RANGEFENCE && step.label().equals("steady")) dev.rangefence.core.internal.Knob.next();
+    double n = tally.queries.answered();
+    progress.printf("K %s %s %.0f %.0f %.2f %.2f %.3f %.2f slow %s late %d local %.3f%n", step.label().replace(" ", ""), contender == Contender.RANGEFENCE ? dev.rangefence.core.internal.Knob.now : "m", tally.get(Count.CLIENT_CPU_NANOS) / 1e3 / n, tally.get(Count.CACHE_CPU_NANOS) / 1e3 / n, tally.get(Count.CLIENT_WAKE_UPS) / n, tally.get(Count.CLIENT_PACKETS_SENT) / n, tally.queries.millisAt(50), tally.queries.millisAt(99), java.util.Arrays.stream(dev.rangefence.client.Delay.values()).filter(d -> tally.get(Count.slowQueries(d)) > 0).map(d -> d + ":" + tally.get(Count.slowQueries(d))).toList(), tally.get(Count.LATE_STARTS), tally.get(Count.READS_LOCAL) / (double) tally.get(Count.READS));
     if (step.label().equals(LoadSearch.WARM_UP)) {
       setUpFailures += tally.errors() - tally.get(Count.WRONG_READS);
     }

@@ -58,8 +58,21 @@ final class Crew {
       task.run();
       return;
     }
+    for (int spins = 0; dev.rangefence.core.internal.Knob.spins % 2 == 1 && spins < dev.rangefence.core.internal.Knob.spins; spins++) {
+      if (holder.get() == null && holder.compareAndSet(null, Thread.currentThread())) {
+        synchronized (lock) {
+          try {
+            task.run();
+            return;
+          } finally {
+            holder.set(null);
+          }
+        }
+      }
+      Thread.onSpinWait();
+    }
     while (true) {
-      for (int spins = 0; spins < SPINS && holder.get() != null; spins++) {
+      for (int spins = 0; spins < dev.rangefence.core.internal.Knob.spins && holder.get() != null; spins++) {
         Thread.onSpinWait();
       }
       synchronized (lock) {

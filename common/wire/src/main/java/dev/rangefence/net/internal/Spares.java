@@ -36,14 +36,22 @@ final class Spares {
     int awake = 0;
     for (int i = 0; i < all.size(); i++) {
       Spare spare = all.get(i);
-      if (!spare.awake && waiting >= JOBS_FOR_FIRST + i * JOBS_FOR_NEXT && !stopped) {
+      if (!spare.awake && waiting >= dev.rangefence.core.internal.Knob.first + i * dev.rangefence.core.internal.Knob.step && !stopped) {
         spare.wake();
       }
       awake += spare.awake ? 1 : 0;
     }
+    crowded = awake > 1;
     return awake;
   }
 
+  private volatile boolean crowded;
+  private boolean lingers() {
+    if (!crowded || dev.rangefence.core.internal.Knob.x == 0) return false;
+    long end = System.nanoTime() + dev.rangefence.core.internal.Knob.x * 1000L;
+    while (jobs.waiting() == 0) { if (System.nanoTime() - end > 0) return false; Thread.onSpinWait(); }
+    return true;
+  }
   void stop() {
     stopped = true;
     all.forEach(spare -> LockSupport.unpark(spare.thread));
@@ -73,7 +81,7 @@ final class Spares {
     @Override
     public void run() {
       while (!stopped) {
-        if (!jobs.runOne()) {
+        if (!jobs.runOne() && !lingers()) {
           awake = false;
           Thread.interrupted(); // A callback may have set the flag, which would end every sleep.
           LockSupport.park(this);

@@ -106,7 +106,7 @@ public final class OpenOperations {
   /** Its caller may then start it, and is sure to run no callback of another's meanwhile. */
   private boolean isSmallAndAlone(Operation<?> operation) {
     return operation.weightBytes <= MAX_VISITORS_BYTES
-        && weightBytes.get() == operation.weightBytes
+        && (dev.rangefence.core.internal.Knob.visit == 2 || (dev.rangefence.core.internal.Knob.visit == 1 && weightBytes.get() == operation.weightBytes))
         && loop.runsByItself();
   }
 

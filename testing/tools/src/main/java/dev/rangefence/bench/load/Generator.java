@@ -84,6 +84,8 @@ public final class Generator implements AutoCloseable {
 
   /** Calls {@code ready} once its clients are, and begins the step when that returns. */
   public Measurement run(Step step, Runnable ready) throws InterruptedException {
+    if (step.label().equals("steady")) dev.rangefence.core.internal.Knob.next();
+    Arrays.fill(dev.rangefence.core.internal.Knob.WORST, 0);
     double offered = step.queriesPerSecond() * clients.share();
     Seconds bySecond = new Seconds(step.fromSecond());
     Predicate<Read> watched = watched(step);
@@ -104,6 +106,7 @@ public final class Generator implements AutoCloseable {
     }
     Map<Count, Long> before = totals();
     ready.run();
+    long[] j0 = jvm();
     long startNanos = System.nanoTime() + START_DELAY_NANOS;
     pacers.forEach(pacer -> pacer.start(startNanos));
     if (step.crashesLinked()) {
@@ -131,8 +134,18 @@ public final class Generator implements AutoCloseable {
         .filter(Objects::nonNull)
         .findFirst()
         .ifPresent(progress);
+    long[] j1 = jvm();
+    if (tally.queries.answered() > 0) progress.accept("T " + step.label() + " at " + (j0[3] + 100) + " gc " + (j1[0] - j0[0]) + "/" + (j1[1] - j0[1]) + " jit " + (j1[2] - j0[2]) + " " + Arrays.toString(dev.rangefence.core.internal.Knob.WORST).replace(",", ""));
     queriesSoFar += tally.queries.answered() / clients.share();
     return new Measurement(offered, seconds, complete, tally);
+  }
+
+  private static long[] jvm() {
+    long[] all = new long[4];
+    for (var gc : java.lang.management.ManagementFactory.getGarbageCollectorMXBeans()) { all[0] += gc.getCollectionCount(); all[1] += gc.getCollectionTime(); }
+    all[2] = java.lang.management.ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+    all[3] = System.currentTimeMillis();
+    return all;
   }
 
   private Iterator<Operation> operations(Step step, int client) {
@@ -183,6 +196,7 @@ public final class Generator implements AutoCloseable {
     int reviews = 0;
     while (!pacers.stream().allMatch(Pacer::finished)) {
       Thread.sleep(POLL_MILLIS);
+      if (step.label().startsWith("warm")) dev.rangefence.core.internal.Knob.set((int) ((System.nanoTime() - startNanos) / 200_000_000) + 1);
       long elapsedNanos = System.nanoTime() - startNanos;
       if (elapsedNanos >= limitNanos) {
         break;

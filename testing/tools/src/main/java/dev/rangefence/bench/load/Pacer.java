@@ -229,6 +229,8 @@ public final class Pacer {
   /** The caller holds the tally's lock. */
   void recordQuery(long dueNanos, long nanos) {
     record(tally.queries, nanos);
+    int at = (int) ((dueNanos - (endNanos - stepNanos)) * 20 / stepNanos);
+    if (at >= 0 && at < 20) dev.rangefence.core.internal.Knob.WORST[at] = Math.max(dev.rangefence.core.internal.Knob.WORST[at], nanos / 1000000);
     bySecond.add(dueNanos - (endNanos - stepNanos), nanos);
   }
 
