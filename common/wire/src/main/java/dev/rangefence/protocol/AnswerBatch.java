@@ -229,7 +229,7 @@ public final class AnswerBatch {
     if (kind(row) != Kind.FOUND) {
       return Bytes.EMPTY;
     }
-    return frame == null
+    return frame == null || copied
         ? attached[row]
         : new LentBytes(this, frame, high(row, PLACE), low(row, PLACE));
   }
@@ -237,6 +237,16 @@ public final class AnswerBatch {
   /** Says that the frame's memory is about to hold other bytes. It allocates nothing. */
   public void endLoans() {
     loansEnded = true;
+  }
+
+  private boolean copied;
+
+  public void copyValues() {
+    attached = Arrays.copyOf(attached, size);
+    for (int row = 0; row < size; row++) {
+      if (value(row) instanceof LentBytes lent) attached[row] = lent.copy();
+    }
+    copied = true;
   }
 
   ByteBuf lentFrame() {

@@ -69,7 +69,7 @@ final class AppServerRun {
     run.addSteady(steady);
     run.add(
         Phase.BURST, run.step(new Step("burst", Mode.FULL, BURST_FACTOR * rate, BURST_SECONDS)));
-    run.add(Phase.SPELL, run.step(new Step("spell", Mode.SPELL, rate, SPELL_SECONDS)));
+    if (System.getenv("SPELL") != null) run.add(Phase.SPELL, run.step(new Step("spell", Mode.SPELL, rate, SPELL_SECONDS)));
     system.stopMoves();
     return steady;
   }

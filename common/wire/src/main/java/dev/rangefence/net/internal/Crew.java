@@ -58,18 +58,22 @@ final class Crew {
       task.run();
       return;
     }
-    for (int spins = 0; dev.rangefence.core.internal.Knob.spins % 2 == 1 && spins < dev.rangefence.core.internal.Knob.spins; spins++) {
-      if (holder.get() == null && holder.compareAndSet(null, Thread.currentThread())) {
-        synchronized (lock) {
-          try {
-            task.run();
-            return;
-          } finally {
-            holder.set(null);
-          }
+    if (dev.rangefence.core.internal.Knob.spins % 2 == 1) {
+      Thread me = Thread.currentThread();
+      for (int spins = 1; holder.get() != null || !holder.compareAndSet(null, me); spins++) {
+        if (spins % dev.rangefence.core.internal.Knob.spins == 0) {
+          synchronized (lock) { dev.rangefence.core.internal.Knob.sleeps++; }
         }
+        Thread.onSpinWait();
       }
-      Thread.onSpinWait();
+      try {
+        synchronized (lock) {
+          task.run();
+        }
+      } finally {
+        holder.set(null);
+      }
+      return;
     }
     while (true) {
       for (int spins = 0; spins < dev.rangefence.core.internal.Knob.spins && holder.get() != null; spins++) {

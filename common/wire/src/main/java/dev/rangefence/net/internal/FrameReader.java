@@ -145,6 +145,10 @@ final class FrameReader {
     return one == other;
   }
 
+  boolean isBetweenFrames() {
+    return partial == null && unwantedBytes == 0;
+  }
+
   boolean holdsBudget() {
     return chargedBytes > 0;
   }

@@ -270,13 +270,33 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
     try {
       if (!isOver()) {
         arrived = true;
+        aligned = false;
         reader.read(bytes);
+        aligned = reader.isBetweenFrames();
         awaitUnfinished();
         watchUnfinished();
       }
     } catch (Throwable thrown) {
       ending.fail(thrown);
     }
+  }
+
+  private boolean aligned;
+  private final java.util.ArrayDeque<M> prepared = new java.util.ArrayDeque<>();
+
+  @Override
+  public void prepare(ByteBuf in) {
+    int start = in.readerIndex(), end = in.writerIndex();
+    while (aligned && in.readableBytes() >= 12) {
+      int length = in.readInt();
+      if (in.readLong() == Control.CALL || length > in.readableBytes()) break;
+      int frameEnd = in.readerIndex() + length;
+      M message = protocol.codec().decode(in.writerIndex(frameEnd));
+      if (message instanceof dev.rangefence.protocol.Reply.Answers a) a.answers().copyValues();
+      prepared.add(message);
+      in.setIndex(frameEnd, end);
+    }
+    in.setIndex(start, end);
   }
 
   private void awaitUnfinished() {
@@ -333,7 +353,8 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       return;
     }
     if (call != Control.CALL) {
-      receiver.onMessage(call, protocol.codec().decode(body));
+      M early = prepared.poll();
+      receiver.onMessage(call, early != null ? early : protocol.codec().decode(body));
     } else if (Control.CODEC.decode(body) instanceof Control.Goodbye goodbye) {
       // A request may have been acted on, whatever the peer thought of a later one.
       end(Closure.lost(goodbye.why().reason()));

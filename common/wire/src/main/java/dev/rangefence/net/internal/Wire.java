@@ -24,6 +24,8 @@ final class Wire implements Socket.Listener {
     /** The bytes are valid during this call only. */
     void onBytes(ByteBuf bytes);
 
+    default void prepare(ByteBuf bytes) {}
+
     /** {@link #unsentBytes} may have changed. */
     void onBacklog();
 
@@ -208,6 +210,7 @@ final class Wire implements Socket.Listener {
     try {
       boolean lasts = receive();
       if (arrived.isReadable()) {
+        if ((dev.rangefence.core.internal.Knob.y & 1) != 0 && crew.hasSpares()) owner.prepare(arrived);
         crew.runInside(deliver);
         flush();
       }
