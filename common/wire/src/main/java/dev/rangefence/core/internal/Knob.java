@@ -7,6 +7,8 @@ public final class Knob {
   private static int turn;
   public static int now;
   public static final long[] WORST = new long[20];
+  public static Thread deliverer;
+  public static java.util.Queue<Runnable> later;
   public static long held, sleeps;
   public static void next() { set(turn++); }
   public static void set(int n) {

@@ -60,6 +60,7 @@ final class Wire implements Socket.Listener {
   private ByteBuf arrived = Unpooled.EMPTY_BUFFER;
   private boolean borrowed;
   private boolean more;
+  private final java.util.Queue<Runnable> later = new java.util.ArrayDeque<>();
 
   /** Guarded by the loop. While it is set, a flush is about to follow. */
   private boolean delivering;
@@ -213,6 +214,7 @@ final class Wire implements Socket.Listener {
         if ((dev.rangefence.core.internal.Knob.y & 1) != 0 && crew.hasSpares()) owner.prepare(arrived);
         crew.runInside(deliver);
         flush();
+        for (Runnable r; (r = later.poll()) != null; ) r.run();
       }
       if (!lasts) {
         end(null);
@@ -248,10 +250,12 @@ final class Wire implements Socket.Listener {
 
   private void deliver() {
     delivering = true;
+    if ((dev.rangefence.core.internal.Knob.y & 2) != 0) { dev.rangefence.core.internal.Knob.deliverer = Thread.currentThread(); dev.rangefence.core.internal.Knob.later = later; }
     try {
       owner.onBytes(arrived);
     } finally {
       delivering = false;
+      if (dev.rangefence.core.internal.Knob.deliverer != null) dev.rangefence.core.internal.Knob.deliverer = null;
     }
   }
 

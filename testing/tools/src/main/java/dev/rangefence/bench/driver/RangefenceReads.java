@@ -27,7 +27,8 @@ final class RangefenceReads {
         .getAllAsync(Arrays.asList(keys))
         .whenComplete((answers, failure) -> {
           if (failure == null) {
-            check(query, answers.iterator());
+            if (dev.rangefence.core.internal.Knob.deliverer == Thread.currentThread()) dev.rangefence.core.internal.Knob.later.add(() -> check(query, answers.iterator()));
+            else check(query, answers.iterator());
           } else {
             query.fail(failure);
           }
