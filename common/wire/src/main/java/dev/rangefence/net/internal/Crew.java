@@ -127,6 +127,7 @@ final class Crew {
     int waiting = jobs.waiting();
     int hands = 1 + (spares == null || waiting == 0 ? 0 : spares.wakeFor(waiting));
     int left = (waiting + hands - 1) / hands;
+    if (hands > 1 && dev.rangefence.core.internal.Knob.y >= 4) left = Math.min(left, dev.rangefence.core.internal.Knob.y >> 2);
     while (left > 0 && jobs.runOne()) {
       left--;
     }
