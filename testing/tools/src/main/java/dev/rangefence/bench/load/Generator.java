@@ -89,7 +89,7 @@ public final class Generator implements AutoCloseable {
     Predicate<Read> watched = watched(step);
     LoadingWindow loading =
         step.mode() == Mode.LOAD
-            ? new LoadingWindow((int) (LOADING_WRITES * clients.share()))
+            ? new LoadingWindow((int) (LOADING_WRITES * clients.share()), loadClients.size())
             : null;
     List<Pacer> pacers = new ArrayList<>();
     for (LoadClient loadClient : loadClients) {

@@ -9,15 +9,18 @@ final class LoadingWindow {
   private static final long QUICK_NANOS = Pacer.TIMEOUT_NANOS / 10;
 
   private final int most;
+  private final int clients;
   private int limit = 1;
   private int open;
 
-  LoadingWindow(int most) {
+  LoadingWindow(int most, int clients) {
+    this.clients = clients;
     this.most = Math.max(1, most);
   }
 
-  synchronized boolean tryOpen() {
-    boolean hasRoom = open < limit;
+  /** A server puts a client with more than its share behind all others, until its writes fail. */
+  synchronized boolean tryOpen(long openInClient) {
+    boolean hasRoom = open < limit && openInClient * clients < limit;
     open += hasRoom ? 1 : 0;
     return hasRoom;
   }

@@ -145,7 +145,7 @@ public final class Pacer {
   }
 
   private boolean mayOpen() {
-    return loading == null || loading.tryOpen();
+    return loading == null || loading.tryOpen(unsettled());
   }
 
   void settleWrite(long nanos) {
