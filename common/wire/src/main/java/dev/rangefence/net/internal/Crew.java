@@ -19,8 +19,8 @@ final class Crew {
     void drive(Crew crew);
   }
 
-  /** The lock is held for a few microseconds, and a thread that sleeps for it loses about 50. */
-  private static final int SPINS = 2000;
+  /** Enough for three other threads' turns. The lock stands idle while a sleeper is woken. */
+  private static final int SPINS = 20_000;
 
   private final EventExecutor thread;
   private final Jobs jobs = new Jobs();
@@ -31,7 +31,7 @@ final class Crew {
   private final boolean driven;
   private boolean workQueued;
 
-  /** Whoever runs inside holds the monitor too. A visitor claims this first, and others second. */
+  /** Whoever runs inside holds the monitor too. That is where waiters sleep once they have spun. */
   private final AtomicReference<@Nullable Thread> holder = new AtomicReference<>();
 
   Crew(EventExecutor thread, int spareCount, ThreadFactory spareThreads) {
@@ -58,18 +58,29 @@ final class Crew {
       task.run();
       return;
     }
+    claim();
+    try {
+      synchronized (lock) {
+        task.run();
+      }
+    } finally {
+      holder.set(null);
+    }
+  }
+
+  /** Waiters race for the holder, since the loser of a race for the monitor would fall asleep. */
+  private void claim() {
+    Thread waiter = Thread.currentThread();
     while (true) {
-      for (int spins = 0; spins < SPINS && holder.get() != null; spins++) {
+      for (int spins = 0; spins < SPINS; spins++) {
+        if (holder.get() == null && holder.compareAndSet(null, waiter)) {
+          return;
+        }
         Thread.onSpinWait();
       }
       synchronized (lock) {
-        if (holder.compareAndSet(null, Thread.currentThread())) {
-          try {
-            task.run();
-            return;
-          } finally {
-            holder.set(null);
-          }
+        if (holder.compareAndSet(null, waiter)) {
+          return;
         }
       }
     }

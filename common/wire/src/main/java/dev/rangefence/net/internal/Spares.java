@@ -18,12 +18,16 @@ final class Spares {
    */
   private static final int JOBS_FOR_FIRST = 10;
 
-  private static final int JOBS_FOR_NEXT = 8;
+  private static final int JOBS_FOR_NEXT = 4;
+
+  /** About as long as it takes to sleep and to be woken. */
+  private static final long LINGER_NANOS = 100_000;
 
   private final Jobs jobs;
   private final ThreadFactory threads;
   private final List<Spare> all;
   private volatile boolean stopped;
+  private volatile boolean crowded;
 
   Spares(Jobs jobs, int count, ThreadFactory threads) {
     this.jobs = jobs;
@@ -41,7 +45,20 @@ final class Spares {
       }
       awake += spare.awake ? 1 : 0;
     }
+    crowded = awake > 1;
     return awake;
+  }
+
+  /** While several spares are needed, the loop's next poll is likely to find more jobs. */
+  private boolean findsJobSoon() {
+    long fromNanos = System.nanoTime();
+    while (crowded && System.nanoTime() - fromNanos < LINGER_NANOS) {
+      if (jobs.waiting() > 0) {
+        return true;
+      }
+      Thread.onSpinWait();
+    }
+    return false;
   }
 
   void stop() {
@@ -73,7 +90,7 @@ final class Spares {
     @Override
     public void run() {
       while (!stopped) {
-        if (!jobs.runOne()) {
+        if (!jobs.runOne() && !findsJobSoon()) {
           awake = false;
           Thread.interrupted(); // A callback may have set the flag, which would end every sleep.
           LockSupport.park(this);
