@@ -19,8 +19,24 @@ A receipt must not outlive the keys that it vouches for. Rangefence's own storag
 We first had the opener rewrite all the marks, as before. An opener that died just then would have voided every receipt, so loaders now leave the first mark alone.
 On PostgreSQL a loss takes the end of one log. So sealing and opening each write a key anew, look at what they rest on, and act on condition of that key's version.
 
-`model/shares.pml` holds for both stores, and fails with each of four planted bugs. Its first search never ended, because two openers can overtake each other for ever. In the code one write of 63 is enough to win.
-The model has one loss. Two accepted losses on PostgreSQL during one piece, with a second run writing the same piece in between, could still pass, as they could before.
+`model/shares.pml` holds for both stores, and fails with each of five planted bugs. Its first search never ended, because two openers can overtake each other for ever. In the code one write of 63 is enough to win.
+
+## Two losses
+
+That rule for PostgreSQL was right for one loss only. It took for granted that what a look sees came before the key that was written anew.
+One loss takes a piece's keys, the run writes its receipt anew, a second run writes the keys again, and the first reads them back. A second loss then takes the keys and leaves the receipt, so the seal applies. The opening had the same hole, with seals for keys.
+
+| Option | Verdict |
+|---|---|
+| Ask the controllers for the database's life before and after | A loss can fall between the last question and the write |
+| Write the receipt anew before the keys | Then one loss is enough |
+| Compare the keys' versions as written with those read back | Exact, but the bulk writer and both kinds of read-back would each need a digest of versions |
+| A seal names the token of the receipt that it replaces, and counts only if its own version has that token (chosen) | Every accepted loss ends all tokens, so none fell between the two writes. Anybody can check it from the stored key alone |
+
+The price is a second read-back if the receipt's range moves during the first. The opening cannot be voided afterwards, so it compares versions: it has only the receipts to compare, and reads them twice anyway.
+
+The model missed both holes even with two losses. Both of its runs were needed on one piece, so nobody loaded the other, and the cluster never opened. Now an earlier run may have.
+`TwoLossesTest` holds the shipped loader at each of the two moments, on the simulated database.
 
 ## Imports and backups
 

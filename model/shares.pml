@@ -2,8 +2,9 @@
  * A load in pieces, by runs that overlap or stop: the loaders' side of rule I9 of docs/internals/protocol.md.
  *
  * Two pieces have one key each. Two runs each load one piece, and then try to open the cluster.
- * Storage loses writes once. With ONE_LOG it is a database, which goes back to an earlier state.
- * Otherwise a recovery gives up any keys and receipts, and writes the marks anew.
+ * An earlier run may have loaded the second piece.
+ * With ONE_LOG storage is a database, which twice goes back to an earlier state, and then ends all
+ * tokens. Otherwise one recovery gives up any keys and receipts, and writes the marks anew.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -11,13 +12,13 @@
 typedef Storage {
   bool key[2];
   byte receipt[2];            /* its version, or 0 */
-  byte seal[2];               /* the epoch that it names, or 0 */
+  byte seal[2];               /* the epoch that it names. 0 if it is none, or void by its token */
   byte mark                   /* the version of a mark other than the first */
 };
 
 Storage stored, earlier;
 byte epoch = 1;               /* the first mark's version */
-byte version = 1;
+byte version = 1, token = 1;
 bool lost, opened;
 
 inline copy(to, from) {
@@ -32,10 +33,17 @@ inline giveUp(p) {
 }
 
 active proctype Loss() {
+  atomic { if
+    :: version == 1 -> version++; stored.key[1] = true; stored.receipt[1] = version; stored.seal[1] = epoch
+    :: skip
+    fi };
 #ifdef ONE_LOG
   atomic { copy(earlier, stored) };
 end:
-  atomic { !opened -> copy(stored, earlier); lost = true }
+  atomic { !opened -> copy(stored, earlier); token++; lost = true };
+  atomic { copy(earlier, stored) };
+end_again:
+  atomic { !opened -> copy(stored, earlier); token++ }
 #else
 end:
   atomic { !opened -> giveUp(0); giveUp(1); epoch++; version++; stored.mark = version; lost = true }
@@ -54,37 +62,50 @@ end:
 #define whole (sealed(0) && sealed(1))
 #endif
 
+#ifdef BUG_SEAL_UNDER_ANY_TOKEN
+#define sameToken true
+#else
+#define sameToken (token == stampToken)
+#endif
+
+#ifdef BUG_OTHER_SEALS_WILL_DO
+#define sameSeals true
+#else
+#define sameSeals (stored.receipt[0] == first[0] && stored.receipt[1] == first[1])
+#endif
+
 byte ended;
 
 active [2] proctype Run() {
-  byte p, seen, stamp, tries;
+  byte p, seen, stamp, stampToken, tries, first[2];
   if :: p = 0 :: p = 1 fi;
   atomic { if :: stored.receipt[p] == 0 -> version++; stored.receipt[p] = version :: else fi };
   stored.key[p] = true;
   atomic { seen = epoch; stamp = stored.receipt[p];
     if :: stamp == 0 || sealed(p) -> goto open :: else fi };
-#ifndef BUG_RECEIPT_NOT_WRITTEN_ANEW
   atomic { if
-    :: stored.receipt[p] == stamp -> version++; stamp = version;
+    :: stored.receipt[p] == stamp -> version++; stamp = version; stampToken = token;
        stored.receipt[p] = stamp; stored.seal[p] = 0
     :: else -> goto open
     fi };
-#endif
   if :: stored.key[p] :: else -> goto over fi;
   atomic { if
-    :: stored.receipt[p] == stamp -> version++; stored.receipt[p] = version; stored.seal[p] = seen
+    :: stored.receipt[p] == stamp -> version++; stored.receipt[p] = version;
+       stored.seal[p] = (sameToken -> seen : 0)
     :: else
     fi };
 open:
   tries++;
 end_tries:
   tries <= 2;                 /* Two runs could overtake each other for ever. */
-  atomic { if :: whole && !opened -> seen = stored.mark :: else -> goto over fi };
+  atomic { if :: whole && !opened -> seen = stored.mark :: else -> goto over fi;
+    first[0] = stored.receipt[0]; first[1] = stored.receipt[1] };
   atomic { if :: stored.mark == seen -> version++; stored.mark = version :: else fi };
 #ifdef BUG_NO_SECOND_LOOK
   stamp = stored.mark;
 #else
-  atomic { if :: whole -> stamp = stored.mark :: else -> goto over fi };
+  atomic { if :: whole -> stamp = stored.mark :: else -> goto over fi;
+    if :: sameSeals :: else -> goto open fi };
 #endif
   if :: stamp > seen :: else -> goto open fi;
   atomic { if

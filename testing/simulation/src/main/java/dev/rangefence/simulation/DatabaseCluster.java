@@ -48,6 +48,10 @@ final class DatabaseCluster implements AutoCloseable {
   private final List<Cache> everyCache = new ArrayList<>();
 
   DatabaseCluster(SimWorld world, Path disk) {
+    this(world, disk, false);
+  }
+
+  DatabaseCluster(SimWorld world, Path disk, boolean closed) {
     this.world = world;
     caches = SimCluster.names("cache", world.random().nextInt(2, 4));
     SimProcess operator = world.process("operator", Role.CLIENT);
@@ -58,7 +62,7 @@ final class DatabaseCluster implements AutoCloseable {
             .withMaxDelay(Duration.ofMillis(1L << world.random().nextInt(6)));
     settings = ControllerSettings.defaults().withRanges(4).withInitialServers(caches.size());
     startWhatIsDown();
-    world.await(admin.create(false));
+    world.await(admin.create(closed));
   }
 
   SimProcess process(String name) {

@@ -1,5 +1,6 @@
 package dev.rangefence.load;
 
+import dev.rangefence.core.Token;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -43,8 +44,10 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Rangefence's own storage gives up writes only in a recovery, which writes every mark anew.
  *       The <em>epoch</em> is the first mark's version, so that voids every seal.
- *   <li>PostgreSQL has one log, and loses only its end. So a step first writes a key anew, then
- *       looks at what it rests on, and then acts on condition of that key's version.
+ *   <li>PostgreSQL has one log, and loses only its end. So each step must follow what it rests on
+ *       in that log. Every loss ends all tokens (H4), so a seal counts only if it has the token
+ *       that its receipt had before the keys were read back. The opening replaces a mark that was
+ *       written between two looks at the very same seals.
  * </ul>
  */
 public final class Loader {
@@ -158,7 +161,7 @@ public final class Loader {
    * Records that a piece is in, unless {@code readBack} fails. Nor does it if the receipt was lost,
    * or another run has begun to seal it, which {@link #openIfWhole} then shows.
    */
-  public CompletableFuture<?> seal(
+  public CompletableFuture<Void> seal(
       int piece, String name, Supplier<CompletableFuture<?>> readBack) {
     Key receipt = receipts.get(piece);
     return read(List.of(EPOCH, receipt))
@@ -166,25 +169,29 @@ public final class Loader {
           if (!has(seen, EPOCH, source)
               || !name.equals(nameIn(seen, receipt))
               || isSealed(seen, receipt)) {
-            return completedFuture(Optional.<Version>empty());
+            return completedFuture(null);
           }
           return write(receipt, Bytes.utf8(name), unchanged(seen, receipt))
               .thenCompose(stamp ->
                   stamp.isEmpty()
-                      ? completedFuture(stamp)
-                      : readBack
-                          .get()
-                          .thenCompose(_ ->
-                              write(
-                                  receipt, sealOf(seen, name), Condition.ifVersion(stamp.get()))));
+                      ? completedFuture(false)
+                      : readBack.get().thenCompose(_ -> sealsInVain(seen, receipt, name, stamp.get())))
+              .thenCompose(again -> again ? seal(piece, name, readBack) : completedFuture(null));
         });
+  }
+
+  /** Writes the seal, and says whether it is void, since its range has had a new token. */
+  private CompletableFuture<Boolean> sealsInVain(
+      Map<Key, Versioned> seen, Key receipt, String name, Version stamp) {
+    return write(receipt, sealOf(seen, name, stamp.token()), Condition.ifVersion(stamp))
+        .thenApply(seal -> seal.isPresent() && !seal.get().token().equals(stamp.token()));
   }
 
   /** Yields the pieces that are not sealed. If there are none, the cluster is open. */
   public CompletableFuture<List<Integer>> openIfWhole() {
     return ifWhole(first ->
             replace(first, OTHER_MARKS, source)
-                .thenCompose(_ -> ifWhole(second -> markOpened(first, second))))
+                .thenCompose(_ -> ifWhole(second -> hasSameSeals(first, second) ? markOpened(first, second) : openIfWhole())))
         // The servers refuse this run's writes as soon as another has opened the cluster.
         .exceptionallyCompose(failure ->
             read(Loading.MARKS)
@@ -207,6 +214,10 @@ public final class Loader {
                   .toList();
           return left.isEmpty() ? step.apply(seen) : completedFuture(left);
         });
+  }
+
+  private boolean hasSameSeals(Map<Key, Versioned> first, Map<Key, Versioned> second) {
+    return receipts.stream().allMatch(it -> numberOf(first, it) == numberOf(second, it));
   }
 
   /**
@@ -245,11 +256,12 @@ public final class Loader {
 
   private static boolean isSealed(Map<Key, Versioned> seen, Key receipt) {
     String name = nameIn(seen, receipt);
-    return name != null && has(seen, receipt, sealOf(seen, name));
+    Token token = requireNonNull(seen.get(receipt)).version().token();
+    return name != null && has(seen, receipt, sealOf(seen, name, token));
   }
 
-  private static Bytes sealOf(Map<Key, Versioned> seen, String name) {
-    return Bytes.utf8(name + "\n" + numberOf(seen, EPOCH));
+  private static Bytes sealOf(Map<Key, Versioned> seen, String name, Token token) {
+    return Bytes.utf8(name + "\n" + numberOf(seen, EPOCH) + "\n" + token.value());
   }
 
   private static @Nullable String nameIn(Map<Key, Versioned> seen, Key receipt) {
