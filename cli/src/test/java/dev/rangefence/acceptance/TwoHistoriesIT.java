@@ -40,35 +40,75 @@ class TwoHistoriesIT {
 
   @Test
   void aNodeThatRemembersARevocationStopsTheAbandonedHistory() throws IOException {
-    cli.ok("put", KEY, "granted");
-    Map<LocalNode, DiskImage> abandoned = stopAndCopy();
-    cluster.up();
+    Map<LocalNode, DiskImage> abandoned = grantAndCopy();
     cli.ok("put", KEY, "revoked", "--timeout", "30s");
     cluster.killAll();
 
     LocalNode keeper = cluster.node("storage-3");
     abandoned.remove(keeper);
-    for (Map.Entry<LocalNode, DiskImage> disk : abandoned.entrySet()) {
-      disk.getValue().copyTo(disk.getKey());
-    }
-    cluster.nodes().stream().filter(node -> !node.equals(keeper)).forEach(LocalNode::start);
+    startOn(abandoned);
+    cluster.node("cache-1").start();
     assertThat(cli.ok("get", KEY, "--timeout", "60s").out()).isEqualTo("granted");
 
     keeper.start();
-    for (String name : List.of("storage-1", "storage-2")) {
-      Eventually.passes(() ->
-          assertThat(cluster.node(name).problems())
-              .anyMatch(problem -> problem.contains("storage-3 are from two histories")));
-    }
-    assertThat(cli.run("put", "other", "x", "--timeout", "1s").exit()).isNotZero();
-    Eventually.passes(() -> assertThat(cli.run("get", KEY, "--timeout", "1s").exit()).isNotZero());
+    assertStoppedBy(keeper);
 
     keeper.wipe();
     cluster.up();
     assertThat(cli.ok("get", KEY, "--timeout", "30s").out()).isEqualTo("granted");
   }
 
-  private Map<LocalNode, DiskImage> stopAndCopy() throws IOException {
+  @Test
+  void soDoesACacheServerThatWasAwayWhenEveryDiskWentBack() throws IOException {
+    Map<LocalNode, DiskImage> abandoned = grantAndCopy();
+    cli.ok("put", KEY, "revoked", "--timeout", "30s");
+    LocalNode keeper = cluster.node("cache-1");
+    keeper.pause();
+    abandoned.keySet().forEach(LocalNode::kill);
+    startOn(abandoned);
+    cluster.nodes(Role.STORAGE).forEach(LocalNode::awaitReady);
+
+    keeper.resume();
+
+    assertStoppedBy(keeper);
+  }
+
+  @Test
+  void soDoesANodeThatIsAMemberOnlyInTheLaterHistory() throws IOException {
+    Map<LocalNode, DiskImage> abandoned = grantAndCopy();
+    LocalNode keeper = cluster.add(Role.STORAGE);
+    cluster.up();
+    cli.ok("drain", "storage-3");
+    cli.ok("put", KEY, "revoked", "--timeout", "30s");
+    cluster.killAll();
+    startOn(abandoned);
+    cluster.node("cache-1").start();
+    assertThat(cli.ok("get", KEY, "--timeout", "60s").out()).isEqualTo("granted");
+
+    keeper.start();
+
+    assertStoppedBy(keeper);
+  }
+
+  private void assertStoppedBy(LocalNode keeper) {
+    for (String name : List.of("storage-1", "storage-2")) {
+      Eventually.passes(() ->
+          assertThat(cluster.node(name).problems())
+              .anyMatch(problem -> problem.contains(keeper.name() + " are from two histories")));
+    }
+    assertThat(cli.run("put", "other", "x", "--timeout", "1s").exit()).isNotZero();
+    Eventually.passes(() -> assertThat(cli.run("get", KEY, "--timeout", "1s").exit()).isNotZero());
+  }
+
+  private static void startOn(Map<LocalNode, DiskImage> disks) throws IOException {
+    for (Map.Entry<LocalNode, DiskImage> disk : disks.entrySet()) {
+      disk.getValue().copyTo(disk.getKey());
+    }
+    disks.keySet().forEach(LocalNode::start);
+  }
+
+  private Map<LocalNode, DiskImage> grantAndCopy() throws IOException {
+    cli.ok("put", KEY, "granted");
     cluster.killAll();
     Map<LocalNode, DiskImage> disks = new HashMap<>();
     for (Role role : List.of(Role.CONTROLLER, Role.STORAGE)) {
@@ -77,6 +117,7 @@ class TwoHistoriesIT {
         disks.put(node, images.getLast());
       }
     }
+    cluster.up();
     return disks;
   }
 }

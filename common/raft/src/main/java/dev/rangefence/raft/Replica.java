@@ -71,7 +71,16 @@ public interface Replica<C, R> {
    */
   void noteAcknowledged(LogPosition position);
 
-  /** Whether a peer has stopped this replica in that way. Any thread may ask. */
+  /** The first such entry since the term last leapt, or else the start. Any thread. */
+  LogPosition acknowledged();
+
+  /**
+   * Takes such an entry from a node outside the group, and stops if its log has gone on without it.
+   * Yields the log's last entry if it has this one. Any thread.
+   */
+  CompletableFuture<Optional<LogPosition>> remind(String node, LogPosition entry);
+
+  /** Whether this replica has been stopped in either way. Any thread may ask. */
   boolean isDisputed();
 
   /** The members as far as this replica knows, a change in progress included. Any thread. */

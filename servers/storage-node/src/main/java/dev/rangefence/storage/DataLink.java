@@ -103,7 +103,7 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
     String sender = link.peer().name();
     Group group = groups.get(asked.group());
     CompletableFuture<StorageMessage> answer =
-        group == null ? completedFuture(NO_LEADER) : group.answer(asked.request());
+        group == null ? completedFuture(NO_LEADER) : group.answer(sender, asked.request());
     return answer.thenApply(message -> {
       counts.note(
           sender,

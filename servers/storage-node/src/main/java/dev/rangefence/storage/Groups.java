@@ -56,8 +56,9 @@ final class Groups {
           duty.peers().stream().map(peer -> new Member(peer.name(), peer.address())).toList());
     }
     for (int id : duties.delete()) {
-      Group group = open.remove(id);
-      if (group != null) {
+      Group group = open.get(id);
+      if (group != null && group.mayBeDeleted()) {
+        open.remove(id);
         LOG.log(Level.INFO, "deleting the replica of {0}", Group.nameOf(id));
         deleting.add(id);
         group.destroy().whenComplete((_, _) -> deleting.remove(id));

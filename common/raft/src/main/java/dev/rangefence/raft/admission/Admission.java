@@ -85,14 +85,19 @@ public final class Admission {
   public CompletableFuture<Optional<Report>> answer(Inquiry inquiry) {
     if (inquiry.purpose() instanceof Claim claim && roster.isKin(inquiry.lineage())) {
       if (claim.term() == Claim.NO_TERM) {
-        boolean confirmed = reminders.hear(inquiry.from().name(), claim.floor());
-        tick();
         return CompletableFuture.completedFuture(
-            confirmed ? Optional.of(responder.report(null)) : Optional.empty());
+            remind(inquiry.from().name(), claim.floor()).map(_ -> responder.report(null)));
       }
       reminders.remindIfBeyond(inquiry.from(), claim.term());
     }
     return responder.answer(inquiry);
+  }
+
+  /** Takes an entry that {@code node} knows was on record. Yields the log's end if it has that. */
+  public Optional<LogPosition> remind(String node, LogPosition entry) {
+    boolean confirmed = reminders.hear(node, entry);
+    tick();
+    return confirmed ? Optional.of(replica.state().last()) : Optional.empty();
   }
 
   /** Whether the replica may take entries and snapshots, and acknowledge them. */

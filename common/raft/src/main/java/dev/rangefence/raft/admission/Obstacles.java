@@ -66,8 +66,8 @@ final class Obstacles {
   }
 
   static String twoHistories(String peer, LogPosition acknowledged) {
-    return ("this disk and that of %s are from two histories, since the cluster once went back in"
-            + " time: that one has entry %d of term %d, which was acknowledged, and this one"
+    return ("this disk and %s are from two histories, since the cluster once went back in"
+            + " time: that node knows entry %d of term %d, which was acknowledged, and this disk"
             + " went on without it. Choose one, as \"Two histories\" in deployment.md says")
         .formatted(peer, acknowledged.index(), acknowledged.term());
   }

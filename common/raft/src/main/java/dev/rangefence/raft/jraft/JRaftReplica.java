@@ -96,6 +96,17 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public LogPosition acknowledged() {
+    return run().map(Run::acknowledged).orElse(LogPosition.START);
+  }
+
+  @Override
+  public CompletableFuture<Optional<LogPosition>> remind(String node, LogPosition entry) {
+    return CompletableFuture.supplyAsync(
+        () -> run().flatMap(run -> run.admission.remind(node, entry)), group.context().loop());
+  }
+
+  @Override
   public boolean isDisputed() {
     return run().filter(run -> run.admission.isDisputed()).isPresent();
   }

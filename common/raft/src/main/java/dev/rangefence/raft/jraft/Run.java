@@ -219,6 +219,10 @@ final class Run<C, R> {
     fullDisks.tick(leaderTerm.leading());
   }
 
+  LogPosition acknowledged() {
+    return acknowledged.position();
+  }
+
   /** Within one term, all that comes before an acknowledged entry is as safe as that. */
   void noteAcknowledged(LogPosition entry) {
     LogPosition last = log.last();

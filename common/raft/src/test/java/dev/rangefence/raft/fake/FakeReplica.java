@@ -149,6 +149,16 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public LogPosition acknowledged() {
+    return LogPosition.START;
+  }
+
+  @Override
+  public CompletableFuture<Optional<LogPosition>> remind(String node, LogPosition entry) {
+    return CompletableFuture.completedFuture(Optional.of(position()).filter(it -> it.reaches(entry)));
+  }
+
+  @Override
   public boolean isDisputed() {
     return false;
   }

@@ -132,6 +132,10 @@ final class GroupChannel implements LeaderSearch.Listener {
     search.suggest(members);
   }
 
+  void findLeader() {
+    search.askAll();
+  }
+
   void submit(PendingRequest pending) {
     if ((pending.isRead() && !pending.isMiss()) || pending.isWrite()) {
       (pending.isRead() ? reads : writes).add(pending);
@@ -294,6 +298,9 @@ final class GroupChannel implements LeaderSearch.Listener {
     PendingRequest pending = attempt.pending();
     LeaderPath from = attempt.to();
     if (reply instanceof FromLeader(GroupMark position, Reply answer) && witness.accept(position)) {
+      if (answer instanceof StorageMessage.Written) {
+        witness.noteWritten(position);
+      }
       search.confirm(from);
       answeredNanos = loop.clock().nanos();
       news.noteAnswer(from, answeredNanos);

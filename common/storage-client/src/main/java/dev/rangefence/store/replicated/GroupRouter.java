@@ -119,6 +119,11 @@ final class GroupRouter implements GroupChannel.Listener {
     loop.schedule(pending.nextPauseNanos(), () -> dispatch(pending));
   }
 
+  /** Reminds the groups that may have leapt, though no request waits for them (G9). */
+  void remindGroups() {
+    witness.groupsToRemind().forEach(group -> channel(group).findLeader());
+  }
+
   void close() {
     closed = true;
     routes.close();

@@ -1,5 +1,6 @@
 package dev.rangefence.store.replicated;
 
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.directory.Witness;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * leader has been heard for a second, the question is also relayed through each member, and
  * requests take whichever path brings an answer (G12). The direct path wins again once it works
  * steadily.
+ *
+ * <p>A leader beyond a leap of the term counts only once it has confirmed this process's last write.
+ * Every member there gets the {@link Reminder}, so a group that lacks the write stops at once (G9).
  */
 final class LeaderSearch {
   /** Hears what the search finds. */
@@ -45,6 +49,7 @@ final class LeaderSearch {
   private final Witness witness;
   private final Listener listener;
   private final Set<LeaderPath> asking = new HashSet<>();
+  private final Set<LeaderPath> reminding = new HashSet<>();
   private final Map<Address, Integer> answersInARow = new HashMap<>();
   private List<Address> listed = List.of();
   private List<Address> reported = List.of();
@@ -139,8 +144,12 @@ final class LeaderSearch {
     if (standing.term() >= term && !standing.members().isEmpty()) {
       reported = standing.members();
     }
-    // The witness would refuse every answer from a term below its promise.
-    if (!standing.leading() || standing.term() < promisedTerm()) {
+    GroupMark write = witness.unconfirmedIn(group, standing.term());
+    if (write != null) {
+      remind(path, standing, write);
+    }
+    // The witness would refuse every answer from such a term, or from one below its promise.
+    if (!standing.leading() || write != null || standing.term() < promisedTerm()) {
       doubt(path);
       listener.onNotLeading(path);
     } else if (isBetter(path, standing.term())) {
@@ -153,6 +162,20 @@ final class LeaderSearch {
     } else if (path.equals(leader)) {
       confirm(path);
       listener.onStillLeading(path);
+    }
+  }
+
+  private void remind(LeaderPath path, Standing standing, GroupMark write) {
+    if (reminding.add(path)) {
+      caller
+          .remind(path.member(), new Reminder(write, standing.term()))
+          .thenAccept(confirmed -> {
+            reminding.remove(path);
+            if (confirmed && standing.leading()) {
+              witness.noteConfirmed(group, standing.term());
+              ask(path);
+            }
+          });
     }
   }
 

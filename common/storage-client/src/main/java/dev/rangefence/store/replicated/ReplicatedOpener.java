@@ -1,5 +1,6 @@
 package dev.rangefence.store.replicated;
 
+import dev.rangefence.core.time.Timer;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicatedOpener implements Store.Opener {
   private static final Duration REPORT_PAUSE = Duration.ofMillis(250);
+  private static final Duration REMINDER_PAUSE = Duration.ofSeconds(1);
 
   /**
    * Up to this many stores after the first have connections of their own, and further ones share
@@ -39,6 +41,7 @@ final class ReplicatedOpener implements Store.Opener {
   private final SequencedMap<ReplicatedStore, Loop> open = new LinkedHashMap<>();
   private final Map<Integer, SharedLinks> links = new HashMap<>();
   private int opened;
+  private Timer reminders = Timer.NONE;
   private @Nullable WitnessReporter reporter;
   private @Nullable RouteWatch routes;
 
@@ -90,6 +93,7 @@ final class ReplicatedOpener implements Store.Opener {
           WitnessReporter.start(
               witness, new PlacementCaller(network, loop, controllers), loop, REPORT_PAUSE);
       routes = new RouteWatch(loop, new PlacementCaller(network, loop, controllers), this::share);
+      reminders = loop.every(REMINDER_PAUSE, this::remindGroups);
     }
   }
 
@@ -97,7 +101,15 @@ final class ReplicatedOpener implements Store.Opener {
     open.keySet().forEach(store -> store.learn(page));
   }
 
+  /** Only the store that wrote to a group is sure to know its members. */
+  private synchronized void remindGroups() {
+    if (!witness.groupsToRemind().isEmpty()) {
+      open.keySet().forEach(ReplicatedStore::remindGroups);
+    }
+  }
+
   private void stopReporting() {
+    reminders.cancel();
     if (reporter != null) {
       reporter.close();
       reporter = null;

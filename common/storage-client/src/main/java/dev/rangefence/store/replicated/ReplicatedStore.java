@@ -91,6 +91,10 @@ public final class ReplicatedStore implements Store {
     loop.execute(() -> router.routes.learn(page));
   }
 
+  void remindGroups() {
+    loop.execute(router::remindGroups);
+  }
+
   @Override
   public CompletableFuture<Stored> read(Key key) {
     return read(new Read(key, false), Long.MAX_VALUE);

@@ -36,7 +36,14 @@ final class StorageCaller {
     return link.loop.equals(loop) ? reply : onLoop(reply);
   }
 
-  private CompletableFuture<StorageMessage> onLoop(CompletableFuture<StorageMessage> reply) {
+  CompletableFuture<Boolean> remind(Address member, Reminder reminder) {
+    SharedLinks.Held link = held.get(member);
+    return link == null
+        ? CompletableFuture.completedFuture(false)
+        : onLoop(reminder.isConfirmedBy(member, link.caller));
+  }
+
+  private <T> CompletableFuture<T> onLoop(CompletableFuture<T> reply) {
     return reply.whenCompleteAsync((_, _) -> {}, loop);
   }
 

@@ -48,7 +48,10 @@ public sealed interface StorageMessage {
   @Tag(30)
   record Relay(ToGroup request) implements StorageMessage {}
 
-  /** A leader's reply, and the position in its log that the reply rests on (G11). */
+  /**
+   * A leader's reply, and the position in its log that the reply rests on (G11). That of {@link
+   * Written} is on record.
+   */
   @Tag(31)
   record FromLeader(GroupMark position, Reply reply) implements StorageMessage {
     private static final Codec<Reply> REPLY = Codec.of(Reply.class);
@@ -76,6 +79,10 @@ public sealed interface StorageMessage {
    */
   @Tag(0)
   record WhoLeads(long promisedTerm) implements Request {}
+
+  /** A {@link Reminder}. Any replica answers it, with {@link Confirmed} or its {@link Standing}. */
+  @Tag(25)
+  record Remind(long term, long index) implements Request {}
 
   /**
    * @param byLease as for {@link ReadVersions}
@@ -198,6 +205,10 @@ public sealed interface StorageMessage {
    */
   @Tag(6)
   record Standing(boolean leading, long term, List<Address> members) implements Reply {}
+
+  /** The replica's log has the entry, and ends in {@code lastTerm}. */
+  @Tag(25)
+  record Confirmed(long lastTerm) implements Reply {}
 
   /** It had no effect: the tablet at {@code position} is not in this group. */
   @Tag(7)

@@ -1,5 +1,6 @@
 package dev.rangefence.core.link;
 
+import java.util.Optional;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.internal.Timeouts;
 import dev.rangefence.core.link.CallFailure.Kind;
@@ -62,6 +63,10 @@ final class CallLink<M> implements Receiver.Shedding<M> {
       waiting.put(id, new Waiting<>(request, call));
       onWritable();
     }
+  }
+
+  Optional<ClusterVersion> peerVersion() {
+    return open ? Optional.of(link.peerVersion()) : Optional.empty();
   }
 
   void close() {

@@ -1,5 +1,6 @@
 package dev.rangefence.core.link;
 
+import java.util.Optional;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
@@ -40,6 +41,12 @@ public final class Caller<M> implements AutoCloseable {
       }
     });
     return reply;
+  }
+
+  /** The release of the node at {@code address}, if a link to it is open. From any thread. */
+  public CompletableFuture<Optional<ClusterVersion>> peerVersion(Address address) {
+    return CompletableFuture.supplyAsync(
+        () -> Optional.ofNullable(links.get(address)).flatMap(CallLink::peerVersion), loop);
   }
 
   /** Closes the link to {@code address}, if there is one, and fails its open calls. */

@@ -1,5 +1,8 @@
 package dev.rangefence.storage.group;
 
+import dev.rangefence.store.replicated.StorageMessage.Written;
+import dev.rangefence.store.replicated.StorageMessage.Confirmed;
+import dev.rangefence.store.replicated.StorageMessage.Remind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
@@ -83,6 +86,7 @@ public final class Group {
   private final TabletMachine machine;
   private final Caller<TransferMessage> transfers;
   private final BackupViews backups;
+  private final Farewell farewell;
   private final CompletableFuture<Replica<Command, Result>> replica = new CompletableFuture<>();
   private volatile @Nullable Leading leading;
   private volatile @Nullable LeaderReport leaderReport;
@@ -96,6 +100,7 @@ public final class Group {
     this.transfers = new Caller<>(context.network(), TransferMessage.PROTOCOL, loop);
     this.machine = new TabletMachine(id, context.engines(), this::setLeading);
     this.backups = new BackupViews(loop, machine, context.readers());
+    this.farewell = new Farewell(id, outside.placement(), new Caller<>(context.network(), StorageMessage.PROTOCOL, loop));
     replica.complete(
         context
             .consensus()
@@ -119,20 +124,26 @@ public final class Group {
     return replica().leader().filter(member -> !member.name().equals(self)).map(Member::address);
   }
 
-  public CompletableFuture<StorageMessage> answer(Request request) {
+  public CompletableFuture<StorageMessage> answer(String sender, Request request) {
     if (request instanceof WhoLeads(long promisedTerm)) {
       heed(promisedTerm);
       return completedFuture(standing(replica().leading()));
+    } else if (request instanceof Remind(long term, long index)) {
+      return replica()
+          .remind(sender, new LogPosition(term, index))
+          .thenApply(last -> last.isPresent() ? new Confirmed(last.get().term()) : standing(false));
     }
     long arrivedNanos = loop.clock().nanos();
-    return onLoop(() -> serve(request, arrivedNanos).thenApply(this::withPosition));
+    return onLoop(() -> {
+      Leading now = leading;
+      return now == null
+          ? completedFuture(standing(false))
+          : serve(request, now, arrivedNanos).thenApply(reply -> withPosition(reply, now.term()));
+    });
   }
 
-  private CompletableFuture<Reply> serve(Request request, long arrivedNanos) {
-    Leading now = leading;
-    return now == null
-        ? completedFuture(standing(false))
-        : switch (request) {
+  private CompletableFuture<Reply> serve(Request request, Leading now, long arrivedNanos) {
+    return switch (request) {
           case Read read -> now.reads().read(read, arrivedNanos);
           case StorageMessage.ReadEach each -> now.reads().readEach(each, arrivedNanos);
           case ReadVersions read -> now.reads().versions(read);
@@ -145,16 +156,16 @@ public final class Group {
           case Apply(Write write) -> now.committer().write(write);
           case Install install -> now.committer().install(install);
           case StorageMessage.InstallEach each -> now.committer().installEach(each.installs());
-          case WhoLeads _ -> completedFuture(standing(true));
+          case WhoLeads _, Remind _ -> completedFuture(standing(true));
         };
   }
 
   /** This node remembers the position too, since it tells placement sooner than the stores do. */
-  private StorageMessage withPosition(Reply reply) {
+  private StorageMessage withPosition(Reply reply, LeaderTerm term) {
     if (reply instanceof Standing || reply instanceof InDoubt) {
       return reply;
     }
-    GroupMark position = positionOf(id, replica());
+    GroupMark position = reply instanceof Written ? term.recorded() : term.position();
     outside.witness().remember(position);
     return new FromLeader(position, reply);
   }
@@ -269,8 +280,14 @@ public final class Group {
     }
   }
 
+  /** Whether the group has confirmed what this replica knows (G9). If not, it is asked. */
+  public boolean mayBeDeleted() {
+    return farewell.isConfirmed(replica().acknowledged());
+  }
+
   /** Closes the replica and deletes its data. */
   public CompletableFuture<Void> destroy() {
+    farewell.close();
     transfers.close();
     return context.consensus().destroy(nameOf(id));
   }

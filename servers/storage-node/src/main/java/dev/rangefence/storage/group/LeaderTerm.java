@@ -84,8 +84,8 @@ final class LeaderTerm {
   }
 
   private void noteOnRecord(GroupMark through) {
+    recorded = recorded.merge(through);
     if (!over) {
-      recorded = recorded.merge(through);
       unrecorded().noteOnRecord(through.index());
       replica.noteAcknowledged(new LogPosition(through.term(), through.index()));
       news.spread();

@@ -1,5 +1,6 @@
 package dev.rangefence.storage.group;
 
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
@@ -39,12 +40,17 @@ public final class PlacementQueries {
 
   /** Where the group's members listen now. Empty if no controller says. */
   CompletableFuture<List<Address>> membersOf(int group) {
+    return find(group).thenApply(members -> members.orElse(List.of()));
+  }
+
+  /** The same, but it yields nothing if no controller says, and no members if the group has ended. */
+  CompletableFuture<Optional<List<Address>>> find(int group) {
     return completedFuture(group)
         .thenComposeAsync(_ -> placement.call(new FindGroup(group), TIMEOUT), loop)
         .handle((reply, _) ->
-            reply instanceof Routes routes && !routes.groups().isEmpty()
-                ? routes.groups().getFirst().members()
-                : List.of());
+            reply instanceof Routes routes
+                ? Optional.of(routes.groups().stream().flatMap(it -> it.members().stream()).toList())
+                : Optional.empty());
   }
 
   enum Saving {
