@@ -1,5 +1,5 @@
 /*
- * One read of two keys while they are written: rules S1 to S4, S8, R9 and B1 of docs/internals/protocol.md.
+ * One read of two keys while they are written: rules S1 to S4 and B1 of docs/internals/protocol.md.
  * That an entry is storage's latest is the result of ownership.pml, and that a leased copy is, of
  * read-leases.pml. Both are taken for granted here.
  *
@@ -15,7 +15,6 @@
  *   HINTS      an entry may become a hint, and be confirmed later, as in a move
  *   OVERLAPS   a key is read while it is marked
  *   LEASES     the client may hold a leased copy of the first key
- *   WARRANTIES a hit of the first key may come with a warranty, and its range may be released
  *
  * Each BUG_ name breaks one rule, and `check` requires that the assertion then fails.
  */
@@ -52,9 +51,6 @@ bool hinted[2];
 byte hint[2];
 byte pending, pendingSeen;    /* C5: the write that is out, and when storage first showed it */
 
-byte warrantedUntil;          /* S8, all for the first key */
-bool blocked, releasing;
-
 /* ---- Backup: the last stamp that it saw of each key, and since when ---- */
 byte sighted[2] = 255;
 byte sightedSince[2];
@@ -63,7 +59,6 @@ byte sightedSince[2];
 mtype call[2] = Idle;
 byte answer[2], age[2];
 bool simultaneous;
-byte warranty;
 
 /* ---- Client ---- */
 bool leased[2];
@@ -89,46 +84,14 @@ inline write(k, what) {
   mark(k); writes++; stored[k] = what; stamp[k] = writes; truth[k] = stored[k]; noteTruth(); endWrite(k)
 }
 
-#ifdef WARRANTIES
-#define maySend(k) (k == 1)
-#else
-#define maySend(k) true
-#endif
-
 active [2] proctype Writer() {
   byte k = _pid;
 end:
   do
-  :: d_step { maySend(k) && !marked[k] && writes < WRITES -> write(k, writes) }
-  :: d_step { maySend(k) && !marked[k] && writes < WRITES && stored[k] != 0 -> write(k, 0) }
+  :: d_step { !marked[k] && writes < WRITES -> write(k, writes) }
+  :: d_step { !marked[k] && writes < WRITES && stored[k] != 0 -> write(k, 0) }
   od
 }
-
-#ifdef WARRANTIES
-#define TERM 4
-#define outwait(time) now = (now < time -> time : now)
-
-/* Writes the first key: as its owner, or as the next owner once the range has been released. */
-active proctype WaitingWriter() {
-  byte due;
-end:
-  do
-  :: d_step { writes < WRITES -> blocked = true; due = warrantedUntil };
-     d_step {
-#ifndef BUG_WRITE_IGNORES_WARRANTY
-       outwait(due);
-#endif
-       if :: writes < WRITES -> write(0, writes) :: else fi; blocked = false; due = 0 }
-  :: d_step { writes < WRITES -> releasing = true; due = warrantedUntil };
-     d_step {
-#ifndef BUG_RELEASE_IGNORES_WARRANTY
-       outwait(due);
-#endif
-       if :: writes < WRITES -> write(0, writes) :: else fi; due = 0 };
-     skip; break
-  od
-}
-#endif
 
 #ifdef OVERLAPS
 /* A write of the first key in three steps, between which its readers ask storage (C5). */
@@ -237,31 +200,6 @@ end:
   od
 }
 
-#ifdef WARRANTIES
-#ifdef BUG_WARRANTY_BESIDE_A_WRITE
-#define mayExtend 1
-#else
-#define mayExtend (!blocked)
-#endif
-#ifdef BUG_WARRANTY_WHILE_RELEASING
-#define serving 1
-#else
-#define serving (!releasing)
-#endif
-
-/* Grants first, and looks the key up afterwards. */
-active proctype WarrantedHit() {
-  byte left;
-end:
-  do
-  :: d_step { call[0] == Sent -> call[0] = Idle;
-       warrantedUntil = (mayExtend -> (now + TERM) : warrantedUntil);
-       left = (warrantedUntil > now -> warrantedUntil - now : 0) };
-     d_step { warranty = (serving -> left : 0); left = 0; reply(0, entry(0), entrySince[0]) }
-  od
-}
-#endif
-
 #ifdef BATCHES
 #ifdef BUG_FRAME_TAKES_NEWER_ENTRY
 #define isHit(k) cached[k]
@@ -312,9 +250,7 @@ inline record(k, what, start, finish) {
 
 inline receive(k) {
   now++;
-  assert(k == 1 || now >= sentAt + warranty || answer[0] == truth[0]);    /* R9: it is a lease */
-  record(k, answer[k], began(k), lasted + (k == 0) * warranty);      /* S8 */
-  warranty = (k == 0 -> 0 : warranty);
+  record(k, answer[k], began(k), lasted);
   together = simultaneous;
   call[k] = Idle; answer[k] = 0; age[k] = 0
 }

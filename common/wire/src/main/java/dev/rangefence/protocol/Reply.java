@@ -44,7 +44,6 @@ public sealed interface Reply extends CacheMessage
    * @param simultaneous whether they were all storage's latest at one instant (S3)
    * @param trace see {@link Trace}
    * @param recalls how many {@link Recall}s the link has carried so far (R6)
-   * @param warrantyNanos none of them changes for this long after the request was sent (S8)
    */
   @Tag(65)
   record Answers(
@@ -53,16 +52,15 @@ public sealed interface Reply extends CacheMessage
       boolean simultaneous,
       long trace,
       AnswerBatch answers,
-      long recalls,
-      int warrantyNanos)
+      long recalls)
       implements Reply {
     /** By hand, for speed and for the optional field. */
     static final Codec<Answers> CODEC = Codec.of(Answers::writeTo, Answers::readFrom);
 
-    /** With no warranty, on a link that has carried no recall. */
+    /** On a link that has carried no recall. */
     public Answers(
         long mapEpoch, long leaseNanos, boolean simultaneous, long trace, AnswerBatch answers) {
-      this(mapEpoch, leaseNanos, simultaneous, trace, answers, 0, 0);
+      this(mapEpoch, leaseNanos, simultaneous, trace, answers, 0);
     }
 
     private void writeTo(ByteBuf out) {
@@ -70,19 +68,19 @@ public sealed interface Reply extends CacheMessage
       AnswerBatch.CODEC.write(answers, out);
       RecallCount.write(recalls, out);
       answers.writeAbsences(out);
-      WarrantyField.write(warrantyNanos, out);
     }
 
     private static Answers readFrom(ByteBuf in) {
-      long mapEpoch = in.readLong();
-      long leaseNanos = in.readLong();
-      boolean simultaneous = in.readBoolean();
-      long trace = in.readLong();
-      AnswerBatch answers = AnswerBatch.CODEC.read(in);
-      long recalls = RecallCount.read(in);
-      answers.readAbsences(in);
-      return new Answers(
-          mapEpoch, leaseNanos, simultaneous, trace, answers, recalls, WarrantyField.read(in));
+      Answers reply =
+          new Answers(
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean(),
+              in.readLong(),
+              AnswerBatch.CODEC.read(in),
+              RecallCount.read(in));
+      reply.answers.readAbsences(in);
+      return reply;
     }
   }
 

@@ -27,7 +27,6 @@ public sealed interface Request extends CacheMessage {
    * @param takesLeases whether the client would use a lease that it has not asked for (R5)
    * @param timeoutMillis for how long the client will wait for some key of it, or {@link
    *     #NO_TIMEOUT}. It only saves work, so it may start afresh when the request arrives
-   * @param warrantyNanos for how long the client would like its hits to stay as they are (S8)
    */
   @Tag(1)
   record Read(
@@ -36,8 +35,7 @@ public sealed interface Request extends CacheMessage {
       boolean smallOnly,
       boolean takesLeases,
       AskBatch asks,
-      int timeoutMillis,
-      int warrantyNanos)
+      int timeoutMillis)
       implements Request {
     public static final int LARGE_BYTES = 1 << 20;
 
@@ -58,7 +56,6 @@ public sealed interface Request extends CacheMessage {
               if (read.timeoutMillis != NO_TIMEOUT) {
                 out.writeByte(TIMEOUT_FIELD).writeByte(Integer.BYTES).writeInt(read.timeoutMillis);
               }
-              WarrantyField.write(read.warrantyNanos, out);
             },
             in ->
                 new Read(
@@ -69,12 +66,11 @@ public sealed interface Request extends CacheMessage {
                     AskBatch.CODEC.read(in),
                     OpenEndedCodec.enterField(TIMEOUT_FIELD, Integer.BYTES, in)
                         ? in.readInt()
-                        : NO_TIMEOUT,
-                    WarrantyField.read(in)));
+                        : NO_TIMEOUT));
 
     /** A read that takes values of any size, and no lease unasked, and has no timeout. */
     public Read(long mapEpoch, boolean backup, AskBatch asks) {
-      this(mapEpoch, backup, false, false, asks, NO_TIMEOUT, 0);
+      this(mapEpoch, backup, false, false, asks, NO_TIMEOUT);
     }
 
     /** Whether its keys also wait at their owner, which is only slow. */
@@ -83,8 +79,7 @@ public sealed interface Request extends CacheMessage {
     }
 
     public Read withAsks(AskBatch others) {
-      return new Read(
-          mapEpoch, backup, smallOnly, takesLeases, others, timeoutMillis, warrantyNanos);
+      return new Read(mapEpoch, backup, smallOnly, takesLeases, others, timeoutMillis);
     }
   }
 

@@ -44,26 +44,12 @@ final class ReadCodecsTest {
       @ForAll @IntRange(max = 60_000) int millis) {
     AskBatch asks = new AskBatch(1).add(Key.of("k"), 0, false);
     byte[] without = CODEC.encode(new Request.Read(7, false, asks));
-    byte[] with = CODEC.encode(new Request.Read(7, false, false, false, asks, millis, 0));
+    byte[] with = CODEC.encode(new Request.Read(7, false, false, false, asks, millis));
 
     assertThat(with).startsWith(without).hasSize(without.length + 2 + with[without.length + 1]);
     assertThat(((Request.Read) CODEC.decode(with)).timeoutMillis()).isEqualTo(millis);
     assertThat(((Request.Read) CODEC.decode(without)).timeoutMillis())
         .isEqualTo(Request.Read.NO_TIMEOUT);
-  }
-
-  @Property
-  void aWarrantyIsAnOptionalFieldOfAReadAndOfItsAnswers(@ForAll @IntRange(min = 1) int nanos) {
-    AskBatch asks = new AskBatch(1).add(Key.of("k"), 0, false);
-    AnswerBatch answers = new AnswerBatch(1).absent(0, false, 0, -5);
-    byte[] read = CODEC.encode(new Request.Read(7, false, false, false, asks, 9, nanos));
-    byte[] reply = CODEC.encode(new Reply.Answers(7, 0, true, Trace.NONE, answers, 3, nanos));
-
-    assertThat(read).startsWith(CODEC.encode(new Request.Read(7, false, false, false, asks, 9, 0)));
-    assertThat(reply)
-        .startsWith(CODEC.encode(new Reply.Answers(7, 0, true, Trace.NONE, answers, 3, 0)));
-    assertThat(((Request.Read) CODEC.decode(read)).warrantyNanos()).isEqualTo(nanos);
-    assertThat(((Reply.Answers) CODEC.decode(reply)).warrantyNanos()).isEqualTo(nanos);
   }
 
   @Property

@@ -205,8 +205,7 @@ final class FakeCluster {
                   spacingNanos > 0,
                   trace,
                   answer(read, i),
-                  recalls,
-                  0));
+                  recalls));
         }
       } else if (message instanceof Request.Reserve) {
         link.send(call, pong());
@@ -235,8 +234,7 @@ final class FakeCluster {
             pages.containsKey(i) ? answer(mixed, pages.get(i)) : answer(mixed.read(), i);
         link.send(
             call,
-            new Reply.Answers(
-                map.epoch(), leaseTime.toNanos(), false, Trace.NONE, one, recalls, 0));
+            new Reply.Answers(map.epoch(), leaseTime.toNanos(), false, Trace.NONE, one, recalls));
       }
     }
 

@@ -80,7 +80,7 @@ public final class Cache {
             new KeySets(),
             new Fronting(fronted),
             new Transfers(),
-            new ReadLeases(settings.leaseTableBytes(), firstLoop),
+            new ReadLeases(settings.leaseTableBytes()),
             new WritePauses(),
             firstLoop.clock(),
             new Counters(),

@@ -53,8 +53,6 @@ final class RawClient implements Receiver<CacheMessage> {
   int sharedValues;
   boolean takesLeases;
   boolean smallOnly;
-  int warrantyNanos;
-  Duration lastWarranty = Duration.ZERO;
   int timeoutMillis = Request.Read.NO_TIMEOUT;
   boolean acknowledges = true;
   private final Clock serverClock;
@@ -136,11 +134,10 @@ final class RawClient implements Receiver<CacheMessage> {
     send(
         wrap.apply(
             new Request.Read(
-                mapEpoch, backup, smallOnly, takesLeases, batch, timeoutMillis, warrantyNanos)),
+                mapEpoch, backup, smallOnly, takesLeases, batch, timeoutMillis)),
         reply -> {
           Reply.Answers frame = (Reply.Answers) reply;
           lastLeaseNanos = frame.leaseNanos();
-          lastWarranty = Duration.ofNanos(frame.warrantyNanos());
           for (int row = 0; row < frame.answers().size(); row++) {
             if (!answers.get(frame.answers().index(row)).complete(answerOf(frame, row))) {
               throw new AssertionError("a key was answered twice");

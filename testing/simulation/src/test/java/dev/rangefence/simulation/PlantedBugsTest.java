@@ -198,25 +198,6 @@ class PlantedBugsTest {
   }
 
   @Test
-  void withAWarrantyIgnoredByAWriteOrAMoveAReadIsTorn() {
-    String type = "cache.leases.Warranties";
-    assertThat(
-            new Mutant(type, "outwait", PlantedBugsTest::returnDone)
-                .failureOf(WarrantyStory.class, "write"))
-        .contains("a torn read");
-    assertThat(
-            new Mutant(type, "outwaitAll", PlantedBugsTest::returnDone)
-                .failureOf(WarrantyStory.class, "move"))
-        .contains("a torn read");
-  }
-
-  @Test
-  void withAWarrantyIgnoredByAWriteACrowdReadsStaleCopies() {
-    Mutant mutant = new Mutant("cache.leases.Warranties", "outwait", PlantedBugsTest::returnDone);
-    assertThat(mutant.failureOf(WarrantyStory.class, "crowd")).contains("a stale read");
-  }
-
-  @Test
   void withAnswersNewerThanItsStartAcceptedALinkedReadIsTorn() {
     assertCaught(
         "ONE_INSTANT",

@@ -22,10 +22,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.protocol.AskBatch;
-import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.testkit.SimProcess;
@@ -192,92 +189,6 @@ class SnapshotStoriesTest {
     world.wires().heal();
 
     assertThat(texts(soon(read))).containsExactly("removed", "shared");
-  }
-
-  @Test
-  void aWriteOutwaitsAWarranty() {
-    raceUnderAWarranty(false);
-  }
-
-  @Test
-  void soDoesAMove() {
-    raceUnderAWarranty(true);
-  }
-
-  void raceUnderAWarranty(boolean moves) {
-    meetAYoungAnswerSlowly();
-
-    List<String> seen =
-        readWhile(() ->
-            (moves ? admin.move(ADA.position(), FAR) : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> writer.putAsync(ADA, Bytes.utf8("removed")))
-                .thenCompose(_ -> writer.putAsync(SECRET, Bytes.utf8("shared"))));
-
-    assertThat(seen).as("a torn read").isNotEqualTo(List.of("member", "shared"));
-  }
-
-  @Test
-  void aWarrantySparesTheSecondRound() {
-    meetAYoungAnswerSlowly();
-    long before = reader.stats().secondRounds();
-
-    assertThat(readWhile(() -> writer.putAsync(SECRET, Bytes.utf8("hidden"))))
-        .containsExactly("member", "hidden");
-    assertThat(reader.stats().secondRounds()).isEqualTo(before);
-  }
-
-  /** The first 32 get leases, and the others warranties that serve as leases (R9). */
-  @Test
-  void aCrowdReadsItsCopiesUnderWarrantiesAndThenTheNextVersion() {
-    writeUnderACrowd();
-  }
-
-  void writeUnderACrowd() {
-    List<RangefenceClient> crowd =
-        SimCluster.names("crowd", 40).stream().map(name -> client(name, Copies.BOTH)).toList();
-    put(ADA, "member");
-    world.runFor(ofMillis(100));
-    for (int i = 0; i < 3; i++) {
-      crowd.stream().map(each -> each.getAsync(ADA)).toList().forEach(this::soon);
-    }
-    assertThat(crowd).allMatch(each -> each.stats().local() > 0);
-
-    put(ADA, "removed");
-
-    assertThat(crowd.stream().map(each -> each.getAsync(ADA)).toList())
-        .map(read -> text(soon(read)))
-        .as("a stale read")
-        .containsOnly("removed");
-    assertThat(crowd.stream().mapToLong(each -> each.stats().recalls()).sum()).isEqualTo(32);
-  }
-
-  /** The reader then asks for warranties (S8), and so many others do that it gets them. */
-  private void meetAYoungAnswerSlowly() {
-    readWhile(() -> writer.putAsync(SECRET, Bytes.utf8("private")));
-    SimProcess others = cluster.newProcess("others", Role.CLIENT);
-    AskBatch asks = new AskBatch(1).add(Key.of("{group}other"), 0, false);
-    others.run(() -> {
-      Link<CacheMessage> link =
-          others.connect(
-              SimWorld.addressOf(NEAR), CacheMessage.PROTOCOL, others.loop(), (_, _) -> {});
-      for (int call = 1; call <= 300; call++) {
-        link.send(call, new Request.Read(0, false, false, false, asks, 1000, 1));
-      }
-    });
-    world.runFor(ofMillis(20));
-  }
-
-  /** A read that the far server hears of only after 40 ms, in which the changes begin. */
-  private List<String> readWhile(Supplier<CompletableFuture<?>> changes) {
-    world.wires().hold("reader", FAR);
-    CompletableFuture<List<Versioned>> read = reader.getAllAsync(BOTH);
-    world.runFor(ofMillis(2));
-    world.wires().hold("reader", "*");
-    CompletableFuture<?> changed = changes.get();
-    world.runFor(ofMillis(38));
-    world.wires().heal();
-    soon(changed);
-    return texts(soon(read));
   }
 
   private static class Listener implements ValueReader {

@@ -9,7 +9,7 @@ public abstract class Call {
   /** The clocks just before the request left, from which its reply's lease counts (R1). */
   public long sentNanos;
 
-  public long sentMillis;
+  long sentMillis;
 
   /** The clocks once the reply in hand had arrived, the wall clock read last. */
   public long repliedNanos;
@@ -78,9 +78,4 @@ public abstract class Call {
 
   /** Whether nobody waits for the reply any longer. */
   public abstract boolean abandoned();
-
-  /** No answer of the reply in hand ended before this time (S4, S8). */
-  public long trueUntilNanos() {
-    return sentNanos;
-  }
 }

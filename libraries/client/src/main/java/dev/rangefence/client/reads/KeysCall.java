@@ -3,7 +3,6 @@ package dev.rangefence.client.reads;
 import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.CopySlots;
 import dev.rangefence.client.copies.CopyTable;
-import dev.rangefence.client.copies.FixedTerms;
 import dev.rangefence.client.copies.LeaseTerm;
 import dev.rangefence.client.copies.PageNames;
 import dev.rangefence.client.copies.Source;
@@ -49,9 +48,7 @@ public final class KeysCall extends Call {
   static final class Scratch {
     private final Copy copy = new Copy();
 
-    private final FixedTerms fixedTerms = new FixedTerms();
     final Fetches fetches = new Fetches();
-    final WarrantyTerm warranty = new WarrantyTerm();
 
     /** The size of the largest recent request, so that a new one seldom has to grow. */
     private int expectedKeys = 1;
@@ -76,11 +73,6 @@ public final class KeysCall extends Call {
   private boolean takingReply;
   private boolean hasPages;
   private boolean wantsPageAges;
-  private boolean hasSnapshots;
-  private int askedWarrantyNanos;
-
-  /** Of the reply in hand. */
-  private int warrantyNanos;
 
   /** Whether it asks a server of 0.3.2 for one page. */
   private boolean listsAlone;
@@ -141,7 +133,6 @@ public final class KeysCall extends Call {
     if (!query.equals(lastQuery)) {
       lastQuery = query;
       queries++;
-      hasSnapshots |= query.needsAges();
       joinedNanos = query.startNanos();
       if (wants.isEmpty() || query.deadlineNanos - deadlineNanos > 0) {
         deadlineNanos = query.deadlineNanos;
@@ -282,7 +273,6 @@ public final class KeysCall extends Call {
     // A backup that stands in would have to read a declined value from storage again.
     boolean smallOnly = backup ? !responsible : largeLength == 0;
     long leftMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - reads.clock().nanos()) + 1;
-    askedWarrantyNanos = hasSnapshots && !backup ? scratch.warranty.nanos(sentNanos) : 0;
     Request.Read read =
         new Request.Read(
             mapEpoch,
@@ -290,8 +280,7 @@ public final class KeysCall extends Call {
             smallOnly,
             !backup && copies.takesLeases(),
             asks,
-            (int) Math.min(Request.Read.NO_TIMEOUT, leftMillis),
-            askedWarrantyNanos);
+            (int) Math.min(Request.Read.NO_TIMEOUT, leftMillis));
     if (listsAlone) {
       return PageAsks.toOldRequest(read, wantsPageAges);
     }
@@ -305,7 +294,6 @@ public final class KeysCall extends Call {
     if (reply instanceof Reply.Listed listed) {
       return onReply(reads.pageAsks().fromOldReply(asks.key(0), listed));
     } else if (reply instanceof Reply.Answers part) {
-      warrantyNanos = part.warrantyNanos();
       takeAll(part.answers(), part.simultaneous() ? reads.nextNumber() : Spans.ALONE);
       answered += part.answers().size();
     } else {
@@ -324,11 +312,6 @@ public final class KeysCall extends Call {
       resign();
     }
     return last;
-  }
-
-  @Override
-  public long trueUntilNanos() {
-    return sentNanos + warrantyNanos;
   }
 
   private void takeAll(AnswerBatch answers, long group) {
@@ -396,8 +379,7 @@ public final class KeysCall extends Call {
       }
     }
     boolean kept =
-        whole != null
-            && learn(want, asks.key(index), version, whole, termOf(answers, row, version));
+        whole != null && learn(want, asks.key(index), version, whole, answers.leased(row));
     long fromNanos = repliedNanos - answers.ageNanos(row);
     if (kept && copy.sinceNanos - fromNanos < 0 && !PageNames.mayReturn(asks.key(index), version)) {
       fromNanos = copy.sinceNanos;
@@ -454,34 +436,20 @@ public final class KeysCall extends Call {
     }
   }
 
-  /**
-   * A warranty on a lone value serves as its lease, unless only a snapshot has asked for it (R9).
-   */
-  private @Nullable LeaseTerm termOf(AnswerBatch answers, int row, long version) {
-    if (answers.leased(row)) {
-      return connection.leaseTerm();
-    }
-    boolean fixed =
-        wants.size() == 1
-            && version > 0
-            && warrantyNanos > (asks.wantsLease(0) ? 0 : askedWarrantyNanos);
-    return fixed ? scratch.fixedTerms.start(sentNanos, sentMillis, warrantyNanos) : null;
-  }
-
-  private boolean learn(
-      Want want, Key key, long version, Payload value, @Nullable LeaseTerm granted) {
+  private boolean learn(Want want, Key key, long version, Payload value, boolean leased) {
     boolean copied = want.copied() || (want.round() > 1 && copies.find(key) != CopySlots.NONE);
     float earlierReads = copied ? 0 : copies.countMiss(want.keyHash());
     for (Want other = want.sharer(); other != null && !copied; other = other.sharer()) {
       earlierReads = copies.countMiss(want.keyHash());
     }
-    if (granted != null && !copied) {
+    if (leased && !copied) {
       earlierReads = Math.max(earlierReads, copies.readsToGetIn()); // R5
     }
     if (!copied && !copies.mayAdmit(Compression.header(value), earlierReads)) {
       return false;
     }
     // R3: the only place where a copy gains a lease, in the order of the link's recalls.
+    LeaseTerm granted = leased ? connection.leaseTerm() : null;
     return copies.learn(key, version, value, earlierReads, repliedNanos, source, granted, copy);
   }
 

@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Query<T> extends AdmittedRead<T> {
   private static final boolean[] NO_SLOTS = {};
-  private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final Reads reads;
   private final ReadSet set;
@@ -58,10 +57,6 @@ public final class Query<T> extends AdmittedRead<T> {
 
   private long startNanos;
   private long firstRoundNanos;
-  private long roundStartNanos;
-
-  /** The latest {@code from} of a server's answer in this round, less the query's start. */
-  private long latestFrom = LONG_AGO;
 
   /** Once the query is slow: why, and how long it had taken at the end of its last round. */
   private @Nullable Delay delay;
@@ -214,8 +209,7 @@ public final class Query<T> extends AdmittedRead<T> {
    */
   void answer(int slot, long version, Payload value, long fromNanos, Call call, long group) {
     int heldBytes = set.value(slot).length();
-    latestFrom = Math.max(latestFrom, fromNanos - startNanos);
-    record(slot, version, value, fromNanos, call.trueUntilNanos(), group);
+    record(slot, version, value, fromNanos, call.sentNanos, group);
     answered(slot, (long) set.value(slot).length() - heldBytes, call);
   }
 
@@ -273,20 +267,8 @@ public final class Query<T> extends AdmittedRead<T> {
       if (SlowQueries.isSlow(startNanos, call)) {
         blame(call);
       }
-      noteRound(call.repliedNanos);
       endRound(call.repliedNanos, call.repliedMillis);
     }
-  }
-
-  private void noteRound(long endNanos) {
-    if (needsAges()) {
-      reads
-          .scratch()
-          .warranty
-          .noteRound(round == 1 ? startNanos : roundStartNanos, endNanos, startNanos + latestFrom);
-    }
-    roundStartNanos = endNanos;
-    latestFrom = LONG_AGO;
   }
 
   private void blame(Call last) {

@@ -9,11 +9,7 @@ public final class Ages {
 
   /** The age of what has been true since {@code sinceNanos}, less the drift margin. */
   public static long of(long nowNanos, long sinceNanos) {
-    return lessDrift(nowNanos - sinceNanos);
-  }
-
-  /** How long so many of this clock's nanoseconds last at least, on any other. */
-  public static long lessDrift(long nanos) {
-    return Math.max(0, nanos - nanos / DRIFT_MARGIN_DIVISOR);
+    long ageNanos = Math.max(0, nowNanos - sinceNanos);
+    return ageNanos - ageNanos / DRIFT_MARGIN_DIVISOR;
   }
 }

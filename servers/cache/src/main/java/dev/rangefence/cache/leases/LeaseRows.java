@@ -57,10 +57,6 @@ final class LeaseRows {
     common.set(id, null, Math.max(LeaseTable.NONE, common.get(id, null) - 1));
   }
 
-  synchronized boolean isCrowded(long id) {
-    return crowded.containsKey(id);
-  }
-
   synchronized boolean isHeld(long id, ReadLeaseHolder holder) {
     return tableOf(id).get(id, holder) == HELD;
   }

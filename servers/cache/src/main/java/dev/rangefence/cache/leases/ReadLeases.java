@@ -4,7 +4,6 @@ import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.time.Loop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,11 +34,6 @@ public final class ReadLeases {
   /** One in so many holders may be barred at a time, and two in any case. */
   private static final int HOLDERS_PER_BAR = 8;
 
-  /** A key that has changed so lately is expected to change again. */
-  private static final long YOUNG_NANOS = 2_000_000_000;
-
-  private static final int AGES_PER_TERM = 4;
-
   private final AtomicReferenceArray<@Nullable LeaseRows> bySlice =
       new AtomicReferenceArray<>(Slices.COUNT);
   private final long limitBytes;
@@ -47,20 +41,13 @@ public final class ReadLeases {
   private final AtomicInteger holdersMade = new AtomicInteger();
   private final LongAdder count = new LongAdder();
   private final SoughtKeys sought = new SoughtKeys();
-  private final Warranties warranties;
   private final List<Long> barEndsNanos = new ArrayList<>();
 
   /**
    * @param limitBytes how much heap the leases may take, in equal shares for their holders
    */
-  public ReadLeases(long limitBytes, Loop loop) {
+  public ReadLeases(long limitBytes) {
     this.limitBytes = limitBytes;
-    this.warranties = new Warranties(loop);
-  }
-
-  /** Whatever waits for a recall here also outwaits these. */
-  public Warranties warranties() {
-    return warranties;
   }
 
   /**
@@ -69,9 +56,8 @@ public final class ReadLeases {
   public CompletableFuture<Void> block(Key key) {
     long id = idOf(key);
     List<ReadLeaseHolder> holders = rowsOf(id).block(id);
-    CompletableFuture<?>[] recalls = new CompletableFuture<?>[holders.size() + 1];
-    recalls[holders.size()] = warranties.block(key.hashCode());
-    for (int i = 0; i < holders.size(); i++) {
+    CompletableFuture<?>[] recalls = new CompletableFuture<?>[holders.size()];
+    for (int i = 0; i < recalls.length; i++) {
       recalls[i] = holders.get(i).recall(id);
     }
     return CompletableFuture.allOf(recalls);
@@ -80,7 +66,6 @@ public final class ReadLeases {
   public void unblock(Key key) {
     long id = idOf(key);
     rowsOf(id).unblock(id);
-    warranties.unblock(key.hashCode());
   }
 
   /** Recalls the leases on {@code key}, which nobody waits for. */
@@ -106,10 +91,10 @@ public final class ReadLeases {
         });
       }
     }
-    List<CompletableFuture<Void>> ends = new ArrayList<>();
-    idsByHolder.forEach((holder, ids) -> ends.add(holder.recall(ids.take(ids.size()))));
-    ends.add(warranties.outwaitAll());
-    return CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(
+        idsByHolder.entrySet().stream()
+            .map(each -> each.getKey().recall(each.getValue().take(each.getValue().size())))
+            .toArray(CompletableFuture[]::new));
   }
 
   private static boolean mayLieIn(long id, Interval interval) {
@@ -123,16 +108,6 @@ public final class ReadLeases {
    */
   public void tenureEnded(Interval interval) {
     recall(interval);
-  }
-
-  /**
-   * The term of the warranty that a key's next holder should get in place of a lease, or 0 (R9). A
-   * crowd's recalls would hold up the owner and the write for longer. The term grows with the
-   * version's age, so a writer that follows its own last write hardly waits.
-   */
-  public long fixedTermNanos(long position, int hash, long ageNanos) {
-    long id = idAt(position, hash);
-    return ageNanos < YOUNG_NANOS && rowsOf(id).isCrowded(id) ? AGES_PER_TERM * ageNanos : 0;
   }
 
   /** The number of pairs of key and holder. */

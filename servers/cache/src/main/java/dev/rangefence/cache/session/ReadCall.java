@@ -190,7 +190,6 @@ final class ReadCall {
     int missCount = 0;
     long instantNanos = shared.clock().nanos();
     Grants grants = new Grants(session, request, startNanos);
-    grants.warrant(keys, instantNanos);
     try (Hits hits = shared.hits()) {
       int bytes = 0;
       int index = toLookUp.nextSetBit(0);
@@ -208,7 +207,7 @@ final class ReadCall {
           long ageNanos = Ages.of(instantNanos, sinceNanos);
           boolean leased =
               grants.isToLease(keys, index, ageNanos)
-                  && grants.lease(keys, index, version, ageNanos, hits);
+                  && grants.lease(keys, index, version, hits);
           if (version == Version.ABSENT.value()) {
             answers.absent(index, leased, ageNanos, hits.absence(keys, index, sinceNanos));
           } else if (!answerWithNoValue(
@@ -228,12 +227,7 @@ final class ReadCall {
       } else if (answers.size() > 0) {
         shared.counters().add(Count.HITS, answers.size());
         long spacingNanos = SCRATCH.get().spacing().nanos(shared.clock(), instantNanos);
-        send(
-            answers,
-            true,
-            leaseNanosLeft,
-            Trace.withSpacing(promptTrace(), spacingNanos),
-            grants.warrantyNanos(answers, keys, leaseNanosLeft));
+        send(answers, true, leaseNanosLeft, Trace.withSpacing(promptTrace(), spacingNanos));
       }
     }
     if (!misses.isEmpty()) {
@@ -301,7 +295,7 @@ final class ReadCall {
 
   /** For answers that are no frame of hits. */
   private void send(AnswerBatch answers, long leaseNanosLeft, long trace) {
-    send(answers, false, leaseNanosLeft, trace, 0);
+    send(answers, false, leaseNanosLeft, trace);
   }
 
   /** A grant counts only together with the lease time in its frame, which may be none. */
@@ -309,8 +303,7 @@ final class ReadCall {
       AnswerBatch answers,
       boolean simultaneous,
       long leaseNanosLeft,
-      long trace,
-      int warrantyNanos) {
+      long trace) {
     noteReply();
     shared.counters().add(Count.UNCHANGED, unchanged);
     unchanged = 0;
@@ -322,8 +315,7 @@ final class ReadCall {
             simultaneous,
             trace,
             answers,
-            session.holder().recallsSent(),
-            warrantyNanos));
+            session.holder().recallsSent()));
   }
 
   /** For what is answered at once. Clients size their windows by the loop's delay. */
@@ -439,15 +431,14 @@ final class ReadCall {
         boolean leased =
             isPage()
                 ? offerStands != null && grants.leasePage(key, offerStands)
-                : wantsLease && grants.lease(keys, 0, version, ageNanos, hits);
+                : wantsLease && grants.lease(keys, 0, version, hits);
         if (stored.version().isAbsent()) {
           one.absent(index, leased, ageNanos, Absence.of(stored.version(), bound).encode());
         } else if (!answerWithNoValue(
             one, index, heldVersion, version, value.length(), leased, ageNanos)) {
           one.found(index, leased, ageNanos, version, value);
         }
-        long leaseNanosLeft = hits.leaseNanosLeft();
-        send(one, false, leaseNanosLeft, trace(), grants.warrantyNanos(one, keys, leaseNanosLeft));
+        send(one, hits.leaseNanosLeft(), trace());
       }
     }
 

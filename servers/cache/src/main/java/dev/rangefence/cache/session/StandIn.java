@@ -97,7 +97,7 @@ public final class StandIn implements Receiver<CacheMessage> {
       addAnswer(answers, index);
     }
     long trace = Trace.of(link.loop().clock().nanos());
-    link.send(call, new Reply.Answers(epoch, LEASE_NANOS, !rarely(), trace, answers, recalls, 0));
+    link.send(call, new Reply.Answers(epoch, LEASE_NANOS, !rarely(), trace, answers, recalls));
     if (keys.size() > 0 && keys.wantsLease(0) && random.nextInt(4) == 0) {
       recalls++;
       link.send(recalls, new Reply.Recall(recalls, new int[] {keys.hash(0)}));

@@ -37,8 +37,6 @@ final class MadeUpClient implements Receiver<CacheMessage> {
       Stream.of(16, 200, 200, 1000, 3000, 30_000).map(n -> Bytes.wrap(new byte[n])).toList();
   private static final int WRITE_ONE_IN = 8;
   private static final int PAUSE_ONE_IN = 8;
-  private static final int WARRANTY_ONE_IN = 8;
-  private static final int WARRANTY_NANOS = 300_000;
   private static final int READ_MILLIS = 60_000;
   private static final int HOT_ONE_IN = 2;
   private static final int HOT_KEYS = 2;
@@ -137,7 +135,6 @@ final class MadeUpClient implements Receiver<CacheMessage> {
       long held = random.nextInt(4) == 0 ? versions[asked[i]] : 0;
       asks.add(KEYS.get(asked[i]), held, random.nextInt(8) == 0);
     }
-    int warrantyNanos = random.nextInt(WARRANTY_ONE_IN) == 0 ? WARRANTY_NANOS : 0;
-    return new Request.Read(epoch - 1, false, true, true, asks, READ_MILLIS, warrantyNanos);
+    return new Request.Read(epoch - 1, false, true, true, asks, READ_MILLIS);
   }
 }

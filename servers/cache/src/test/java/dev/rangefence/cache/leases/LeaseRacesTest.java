@@ -9,7 +9,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.protocol.AskTable;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.testkit.Races;
@@ -22,7 +21,7 @@ final class LeaseRacesTest {
   @Test
   void aGrantIsRefusedOrElseRecalledByTheWrite() {
     Races.explore(() -> {
-      ReadLeases table = Races.shared(new ReadLeases(1 << 20, new Races.HeldLoop()));
+      ReadLeases table = Races.shared(new ReadLeases(1 << 20));
       ReadLeaseHolder holder =
           new ReadLeaseHolder(table, new IdleLink(new Races.HeldLoop()), new Counters());
       boolean[] outcomes = new boolean[2];
@@ -34,22 +33,8 @@ final class LeaseRacesTest {
   }
 
   @Test
-  void aWarrantyIsRefusedOrElseOutwaitedByTheWrite() {
-    AskTable keys = new AskTable();
-    keys.add(KEY, 0, false);
-    Races.explore(() -> {
-      Warranties warranties = Races.shared(new Warranties(new Races.HeldLoop()));
-      boolean[] outcomes = new boolean[2];
-      Races.run(
-          () -> outcomes[0] = warranties.grant(keys, 0, 1_000_000)[0] > 0,
-          () -> outcomes[1] = !warranties.block(KEY.hashCode()).isDone());
-      require(outcomes[0] == outcomes[1], "the write waits just if there is a warranty");
-    });
-  }
-
-  @Test
   void noReplyExtendsLeasesAheadOfARecallThatWaitsForTheLoop() {
-    ReadLeases table = new ReadLeases(1 << 20, new Races.HeldLoop());
+    ReadLeases table = new ReadLeases(1 << 20);
     Races.HeldLoop loop = new Races.HeldLoop();
     ReadLeaseHolder holder = new ReadLeaseHolder(table, new IdleLink(loop), new Counters());
     holder.register(KEY.position(), KEY.hashCode(), loop.clock().nanos());

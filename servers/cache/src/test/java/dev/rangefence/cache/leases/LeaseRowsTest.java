@@ -67,8 +67,6 @@ final class LeaseRowsTest {
 
   private static ReadLeaseHolder newHolder() {
     return new ReadLeaseHolder(
-        new ReadLeases(0, new Races.HeldLoop()),
-        new LeaseRacesTest.IdleLink(new Races.HeldLoop()),
-        new Counters());
+        new ReadLeases(0), new LeaseRacesTest.IdleLink(new Races.HeldLoop()), new Counters());
   }
 }
