@@ -14,6 +14,10 @@ import java.util.function.BooleanSupplier;
 
 /** The read leases and warranties that come with one frame of a read. On its link's loop. */
 final class Grants {
+  /** For the trial in journal/a-stall-that-lasts.md. When false, this server gives no warranty. */
+  private static final boolean WARRANTIES =
+      Boolean.parseBoolean(System.getProperty("rangefence.warranties", "true"));
+
   private static final int FEW_KEYS = 4;
   private static final long[] NO_WARRANTIES = {};
 
@@ -36,7 +40,9 @@ final class Grants {
 
   /** Notes the warranties that the request asks for. Call it before the lookups (S8). */
   void warrant(AskTable keys, long nowNanos) {
-    if (request.warrantyNanos() > 0 && shared.leases().warranties().countDemand(nowNanos)) {
+    if (WARRANTIES
+        && request.warrantyNanos() > 0
+        && shared.leases().warranties().countDemand(nowNanos)) {
       askedEndsNanos = shared.leases().warranties().grant(keys, nowNanos, request.warrantyNanos());
     }
   }
@@ -63,7 +69,8 @@ final class Grants {
 
   /** Says whether it has granted a lease. A lone value may get a warranty instead (R9). */
   boolean lease(AskTable keys, int row, long version, long ageNanos, Hits hits) {
-    if (request.asks().size() > 1
+    if (!WARRANTIES
+        || request.asks().size() > 1
         || version == Version.ABSENT.value()
         || session.link().peerVersion() == ClusterVersion.V0_3) {
       return register(keys, row, version, hits);
