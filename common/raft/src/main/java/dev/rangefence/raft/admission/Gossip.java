@@ -110,7 +110,8 @@ public final class Gossip {
     }
     roster.save();
     boolean expected = states.values().stream().anyMatch(ReplicaState::admitted);
-    roundsUndialled = expected ? Math.min(roundsUndialled + 1, ROUNDS_UNDIALLED) : 0;
+    // Peers that give up on their links count as silent for a round, so one round resets nothing.
+    roundsUndialled = Math.clamp(roundsUndialled + (expected ? 1L : -1L), 0, ROUNDS_UNDIALLED);
     long askedNanos = loop.clock().nanos();
     for (Member peer : roster.addresses().members()) {
       inquirer
