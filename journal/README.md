@@ -43,6 +43,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Answering "not found" without having seen the key](keys-that-do-not-exist.md) | Shipped |
 | [A miss needs no quorum](a-miss-without-a-quorum.md) | Shipped |
 | [A caller that finds the client idle sends its own request](callers-that-send.md) | Shipped |
+| [A burst waits for the client's lock](a-burst-waits-for-the-lock.md) | Shipped |
 
 ## Copies and read leases
 
@@ -68,6 +69,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Reads that wait for a commit](waiting-for-a-commit.md) | Shipped |
 | [Spells of writes](spells-of-writes.md) | Shipped |
 | [Second rounds and promises under stress](promises-under-stress.md) | Not shipped |
+| [Warranties on trial](warranties-on-trial.md) | Shipped |
 
 ## Listings, batches and writes
 
@@ -115,6 +117,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Retries on a beat](retries-on-a-beat.md) | Not shipped |
 | [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
 | [A stall that lasts](a-stall-that-lasts.md) | Partly outdated |
+| [A flood that fills every window at once](a-flood-that-fills-every-window.md) | Shipped |
 
 ## Ownership and moves
 
@@ -167,6 +170,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [What a full disk still takes](a-full-disk.md) | Shipped |
 | [Connections to a storage node](connections-to-a-storage-node.md) | Shipped |
 | [What storage assumes of RocksDB](checking-rocksdb.md) | Shipped |
+| [A slow storage node](a-slow-storage-node.md) | Shipped |
 
 ## Replication
 
@@ -199,6 +203,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A forgotten move needs a recovery](a-forgotten-move-needs-a-recovery.md) | Shipped |
 | [Writing off a storage group](writing-off-a-group.md) | Not shipped |
 | [A replica as its group's witness](a-replica-as-its-groups-witness.md) | Shipped |
+| [Reminders from outside a group](reminders-from-outside-a-group.md) | Shipped |
 
 ## Backups and loading
 

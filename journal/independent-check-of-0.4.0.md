@@ -177,22 +177,45 @@ Another 37,444 reads failed, most of them while their table was not fronted. The
 
 **One read was torn.** A run of a `snapshot` saw one key from before an `ATTACH PARTITION`, and another from after it. The function that reads several keys runs a query for each, under one snapshot.
 But `ATTACH` does not wait for readers, its rows are older than the snapshot, and a query finds its partitions in the newest catalog. The hour had seven such commands. Earlier runs of 95 minutes in all had missed it.
+A script that commits the `ATTACH` between two keys shows the tear on 45d3d746 at once. It does not if the transaction first locks the table.
 
-**Eight reports of stale reads were the checker's mistake.** Three of them were reads by plain SQL. A writer behind the pooler noticed a fail-over only after its next commit, and recorded the two in the wrong order.
-All eight reads began before that commit had ended. The checker now drops such a late record if it changes no row.
+**Eight reports of stale reads were the checker's mistake.** Three of them were reads by plain SQL. A writer behind the pooler noticed a fail-over only after its next commit, so its record lacked the state between the two.
+Our first guess, that only their order was wrong, changed nothing. With that state put into a copy of the record, as the writer's rows before its three lost commits, only the torn read remains.
+
+### Recorded runs of 45d3d746
+
+Each had TLS and five cores of its own. The first three had the Java client with each kind of copies, a linked cache, the gateway, Python and Node. None had a stale or torn read, a lost write, or a range that was out for 30 s.
+
+| Run | Reads answered | Reads failed | Writes committed | Among the faults |
+|---|---|---|---|---|
+| Storage nodes | 180,206 | 10,633 | 34,313 | A wiped disk, all nodes killed, all controllers killed |
+| PostgreSQL | 169,132 | 4,174 | 29,106 | A crash of the database, paused controllers, lost guards |
+| An upgrade from 0.3.2, on storage nodes | 200,306 | 3,852 | 20,196 | Nodes restarted one at a time, then a pause and a wiped disk |
+| Fronted tables, for 3.6 minutes | 261,509 | 3,710 | 8,677 | Drawn as in the hour |
+
+The tighter promises were not confirmed. With an owner paused, the slowest read took 2.8 s. When all controllers were killed and restarted, 538 reads failed.
+The upgrade's cores were overloaded before any node stopped, when 1,523 reads failed, so it cannot show that an upgrade fails none.
+
+A server that was cut off before the first `front add` refused six reads of fronted rows. On c0aa02b8 it said "not found" to all six.
+A paused cache server stopped a cluster whose disks had all gone back, and no revoked value was read. `rangefence demo` passed in a fresh clone and from the archive.
 
 ### The scripts of earlier bugs
 
 Nobody had run most of them since `create` and `--plain-writes` became necessary. They now create their first cluster, import with `--overwrite`, restore into empty nodes, relabel lost disks, and stop a table's writes with the manual's trigger.
 No limit was changed. The script for moving in still fails with the old `revoke`.
 
-On c0aa02b8, all 13 scripts for the wrong answers of 0.3.2 held. The script that fills a client's heap had 168 reads answered in its control, and no stale read with or without the full heap.
+All 13 scripts for the wrong answers of 0.3.2 held on c0aa02b8 and on 45d3d746. On the former, the script that fills a client's heap had 280 reads answered after a full heap, and none was stale.
 Two scripts still fail with plain writes on, as the manual says: a stock client that reconnects loses its `WATCH`, and Spring hides a failed `EXEC`.
 Running ten at once beside builds was a mistake: at a load average of 100 to 230, many clusters did not start in time.
+Five scripts failed then, on c0aa02b8: a step of the clock, a restart while a group is founded, the cut of a long log, a forgotten store, and contended transactions. Each was run once more, on 45d3d746, and the first four held. We did not prove that the load was the cause.
+
+Two fail on 45d3d746, on crowded cores. A gateway refused 4 of 2,237 transactions on one key, where 2 are allowed. With a storage leader's port closed, writes were out for 32.7 s.
+The scripts for overloads were not run, and some others gave no verdict, among them those for `pg_upgrade` and for most fallbacks without controllers.
 
 ### Old data
 
 On c0aa02b8, the data of all three releases opened whole in all 26 ways of the first check's table, on both stores.
+On 45d3d746, so did the folders and databases of those three, of f7df50ab and of 5fe57bb8, and the backups and dumps of the last two.
 
 ### Changed tests
 
