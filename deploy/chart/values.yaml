@@ -1,5 +1,5 @@
 # An image that you have built from deploy/Dockerfile. A role's own `image` wins over it.
-image: rangefence:0.4.0
+image: rangefence:0.4.1
 imagePullSecrets: []
 
 # Give `--set create=true` to the first `helm install`. Never keep it in a file: nodes that have
