@@ -61,12 +61,15 @@ def under_load(namespace: Namespace) -> Iterator[None]:
         )
 
 
+def images_of_nodes(namespace: Namespace) -> set[str]:
+    return {pod.container["image"] for name, pod in namespace.pods.items() if name != "shop-create"}
+
+
 def install_and_roll(namespace: Namespace, **values: object) -> None:
     namespace.apply(render(image="new", create=True, **values))
     with under_load(namespace):
         namespace.apply(render("--is-upgrade", image="rebuilt", create=True, **values))
-    nodes = [pod for name, pod in namespace.pods.items() if name != "shop-create"]
-    assert {pod.container["image"] for pod in nodes} == {"rebuilt"}
+    assert images_of_nodes(namespace) == {"rebuilt"}
 
 
 def test_roll_on_storage_nodes(namespace: Namespace) -> None:
@@ -78,14 +81,13 @@ def test_roll_on_postgres(namespace: Namespace, database: str) -> None:
 
 
 def test_upgrade(namespace: Namespace) -> None:
-    """The last release creates its cluster by itself."""
     values: dict[str, object] = {"image": "old"}
-    namespace.apply(render(**values))
+    namespace.apply(render(create=True, **values))
     with under_load(namespace):
         for role in "controller", "storage", "cache", "gateway":
             values[role] = {"image": "new"}
             namespace.apply(render("--is-upgrade", **values))
-    assert {pod.container["image"] for pod in namespace.pods.values()} == {"new"}
+    assert images_of_nodes(namespace) == {"new"}
 
 
 class TestRendering:

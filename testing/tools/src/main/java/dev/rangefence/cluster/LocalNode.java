@@ -139,9 +139,6 @@ public final class LocalNode {
     Path config = folder.resolve("node.conf");
     Map<String, String> settings = new LinkedHashMap<>(cluster.settingsOf(this));
     settings.putAll(changed);
-    if (oldRelease != null) {
-      settings.keySet().removeAll(Release.NEWER_SETTINGS);
-    }
     try {
       Files.deleteIfExists(cluster.failedFirstStart());
       ConfigFile.write(config, settings);

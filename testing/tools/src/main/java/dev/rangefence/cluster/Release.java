@@ -1,21 +1,18 @@
 package dev.rangefence.cluster;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Another release of Rangefence, used only as an operator would use it: through its command. */
+/** Another release of Rangefence, used through its command or its jars. */
 public final class Release implements AutoCloseable {
-  /** The last release refuses a config file that has one of these. */
-  static final Set<String> NEWER_SETTINGS = Set.of("plain-writes");
-
   private static final String COMMAND = "bin/rangefence";
 
   private final Path command;
@@ -71,6 +68,19 @@ public final class Release implements AutoCloseable {
     builder.environment().put("RANGEFENCE_JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("RANGEFENCE_JAVA_OPTS", String.join(" ", jvmOptions));
     return builder;
+  }
+
+  /** Puts its jars in front of those of {@code java}. A checkout must have been built. */
+  public ProcessBuilder withOwnClassesFirst(ProcessBuilder java) {
+    Path checkoutsJar = command.resolveSibling("../cli/target/lib/rangefence.jar");
+    Path jar =
+        Files.exists(checkoutsJar) ? checkoutsJar : command.resolveSibling("../lib/rangefence.jar");
+    java.environment().compute("CLASSPATH", (_, rest) -> jar + File.pathSeparator + rest);
+    return java;
+  }
+
+  public boolean contains(Path file) throws IOException {
+    return file.toRealPath().startsWith(command.resolveSibling("..").toRealPath());
   }
 
   @Override

@@ -1,19 +1,13 @@
 package dev.rangefence.verify;
 
-import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.ConnectOptions;
-import dev.rangefence.cluster.Waiting;
-import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.verify.history.History;
-import dev.rangefence.verify.history.Recorder;
-import dev.rangefence.verify.load.Audit;
-import dev.rangefence.verify.load.Load;
+import dev.rangefence.verify.load.Recording;
 import dev.rangefence.verify.load.Traffic;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -67,26 +61,9 @@ final class RecordCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "name a node of the cluster with --connect");
     }
     Traffic traffic = new Traffic(clients, keys, queries, writes, Traffic.USUAL.valueBytes());
-    int id = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
-    Recorder recorder = new Recorder(SystemClock.INSTANCE, id);
-    recorder.save(file); // A bad path shows now, not after the run.
-    try (ClusterAccess cluster = connect.open();
-        Load load =
-            new Load(
-                Integer.toHexString(id),
-                run + ":",
-                traffic,
-                id,
-                cluster::clientBuilder,
-                recorder)) {
-      load.start();
-      Waiting.sleep(duration);
-      load.stop();
-      Audit.by(load.clients().getFirst());
-    } finally {
-      recorder.save(file);
-    }
-    History history = recorder.history();
+    Recording recording = new Recording(file);
+    recording.play(connect, run + ":", traffic, duration);
+    History history = recording.recorder().history();
     spec.commandLine()
         .getOut()
         .printf("recorded %,d operations in %s%n", history.operations().size(), file);

@@ -16,14 +16,8 @@ public interface Checker {
           new OutagesEnd(),
           new NothingTorn());
 
-  /**
-   * Takes two views of one history, which differ if some operations were widened to order them. A
-   * widened one could look slow, though its own client rightly saw no need to retry it.
-   */
-  static List<Verdict> checkAll(History forOrder, History forTiming) {
-    return PROMISES.stream()
-        .map(checker -> checker.check(checker instanceof OutagesEnd ? forTiming : forOrder))
-        .toList();
+  static List<Verdict> checkAll(History history) {
+    return PROMISES.stream().map(checker -> checker.check(history)).toList();
   }
 
   Verdict check(History history);

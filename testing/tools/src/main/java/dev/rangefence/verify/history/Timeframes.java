@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.ToLongBiFunction;
 
 /**
  * Puts histories from several machines into the time of one of them, without assuming that their
@@ -66,18 +65,6 @@ public final class Timeframes {
 
   /** Every machine's operations in the time of {@code observer}, whose own stay exact. */
   public History seenFrom(int observer) {
-    return convert(observer, Conversion::latest);
-  }
-
-  /**
-   * Like {@link #seenFrom}, but each operation keeps its length, and may lie a little early. With
-   * no drift that is good for timing operations, and never for ordering them.
-   */
-  public History shiftedTo(int observer) {
-    return convert(observer, Conversion::earliest);
-  }
-
-  private History convert(int observer, ToLongBiFunction<Conversion, Long> end) {
     List<Operation> all = new ArrayList<>(histories.get(observer).operations());
     for (int other = 0; other < histories.size(); other++) {
       if (other != observer) {
@@ -88,7 +75,7 @@ public final class Timeframes {
                   conversion.earliest(foreign.startNanos()),
                   foreign.isOpen()
                       ? conversion.earliest(foreign.startNanos())
-                      : end.applyAsLong(conversion, foreign.endNanos())));
+                      : conversion.latest(foreign.endNanos())));
         }
       }
     }
@@ -110,18 +97,6 @@ public final class Timeframes {
                   conversion.latest(write.endNanos()) - conversion.earliest(write.endNanos())));
     }
     return widths.stream().sorted().skip(widths.size() / 2).findFirst().orElse(FAR);
-  }
-
-  /** The most by which {@link #seenFrom} widens the beginning of any other history. */
-  public long blurNanos(int observer) {
-    long widest = 0;
-    for (int other = 0; other < histories.size(); other++) {
-      if (other != observer) {
-        Conversion conversion = new Conversion(other, observer);
-        widest = Math.max(widest, conversion.latest(0) - conversion.earliest(0));
-      }
-    }
-    return widest;
   }
 
   /** Each map holds, by foreign time, the tightest offset that any tie on that side of it gives. */

@@ -11,7 +11,6 @@ import dev.rangefence.faults.Faults;
 import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.verify.history.Event;
-import dev.rangefence.verify.history.History;
 import dev.rangefence.verify.history.Recorder;
 import dev.rangefence.verify.load.Audit;
 import dev.rangefence.verify.load.Load;
@@ -44,7 +43,6 @@ public final class Run implements AutoCloseable {
   private final Random random;
   private final Load load;
   private final List<AutoCloseable> kept = new ArrayList<>();
-  private final List<History> otherHistories = new ArrayList<>();
   private int keysMade;
   private String claimPrefix = "";
 
@@ -226,15 +224,6 @@ public final class Run implements AutoCloseable {
 
   public void figure(String name, double value) {
     figures.put(name, Math.round(value * 1000) / 1000.0);
-  }
-
-  /** Has the history of another process, on the load's keys, checked together with this one's. */
-  void include(History history) {
-    otherHistories.add(history);
-  }
-
-  List<History> otherHistories() {
-    return otherHistories;
   }
 
   List<Finding> checks() {

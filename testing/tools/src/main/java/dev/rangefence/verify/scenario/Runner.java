@@ -10,7 +10,6 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.verify.check.Checker;
 import dev.rangefence.verify.history.History;
 import dev.rangefence.verify.history.HistoryFile;
-import dev.rangefence.verify.history.Timeframes;
 import dev.rangefence.verify.load.Audit;
 import dev.rangefence.verify.load.Load;
 import dev.rangefence.verify.report.Footprints;
@@ -22,20 +21,16 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plays a scenario on a cluster of its own, and judges the record. */
 public final class Runner {
   private static final Logger LOG = System.getLogger(Runner.class.getName());
   private static final Duration WARM_UP = Duration.ofSeconds(5);
-  private static final Duration MAX_BLUR = Duration.ofMillis(20);
 
   private interface Part {
     void run() throws Exception;
   }
-
-  private record Views(History forOrder, History forTiming) {}
 
   private Runner() {}
 
@@ -74,14 +69,13 @@ public final class Runner {
       Footprints footprints = watch.footprints();
       cluster.saveLogs(settings.folder().resolve("logs"));
 
-      Views views = views(run);
-      History history = views.forOrder();
+      History history = run.recorder().history();
       run.figure("seed", settings.seed());
       Report report =
           new Report(
               scenario.name(),
               history,
-              Checker.checkAll(history, views.forTiming()),
+              Checker.checkAll(history),
               run.checks(),
               run.figures(),
               footprints,
@@ -92,23 +86,6 @@ public final class Runner {
       }
       return report;
     }
-  }
-
-  /**
-   * Takes in the records of other processes. Theirs are by the same clock, so there is no drift.
-   */
-  private static Views views(Run run) {
-    History own = run.recorder().history();
-    if (run.otherHistories().isEmpty()) {
-      return new Views(own, own);
-    }
-    Timeframes frames =
-        new Timeframes(Stream.concat(Stream.of(own), run.otherHistories().stream()).toList(), 0);
-    run.expectWithin(
-        "the histories are tied closely enough to show a stale read",
-        MAX_BLUR,
-        frames.blurNanos(0));
-    return new Views(frames.seenFrom(0), frames.shiftedTo(0));
   }
 
   private static void play(Scenario scenario, Run run) throws Exception {

@@ -8,6 +8,7 @@ import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Release;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.verify.history.History;
 import java.io.IOException;
@@ -42,7 +43,6 @@ final class Upgrade implements Scenario {
 
   @Override
   public ClusterSpec cluster(ClusterSpec usual, Settings settings) {
-    // The setting is the one step that comes first: old programs go on with their plain writes.
     return usual.withCount(Role.GATEWAY, 1).withPlainWrites("*");
   }
 
@@ -58,6 +58,7 @@ final class Upgrade implements Scenario {
     Duration rest = duration.dividedBy(5L * run.cluster().nodes().size());
     List<OldClients> old = new ArrayList<>();
     long expiredBefore = run.admin().status().join().expiredLeases();
+    boolean hasNewFormats = run.admin().clusterVersion().join() != ClusterVersion.CURRENT;
     long startNanos = run.recorder().nanos();
     try (Churner churner = run.churn(Churn.MOVES_PER_MINUTE)) {
       for (Role role : ClusterSpec.ROLES) {
@@ -76,7 +77,9 @@ final class Upgrade implements Scenario {
         for (LocalNode node : nodes) {
           keepOldClients(run, old, duration, rest);
           Waiting.sleep(rest);
-          expectNoFinishBeforeTheLast(run, role, node, nodes);
+          if (hasNewFormats) {
+            expectNoFinishBeforeTheLast(run, role, node, nodes);
+          }
           expectGatewayToServe(run, "before " + node);
           run.fault("stop " + node + ", of the old release", node::stop);
           node.upgrade();
@@ -86,7 +89,7 @@ final class Upgrade implements Scenario {
       }
       expectGatewayToServe(run, "at the end");
       long movesBefore = churner.completed();
-      old.stream().map(OldClients::history).forEach(history -> judge(run, history));
+      old.stream().map(OldClients::finish).forEach(history -> judge(run, history));
       run.await("ranges move in the new release", () -> churner.completed() > movesBefore);
       run.expect("ranges move during the upgrade", movesBefore > 0, movesBefore + " moves");
     }
@@ -124,7 +127,6 @@ final class Upgrade implements Scenario {
   }
 
   private static void judge(Run run, History history) {
-    run.include(history);
     RecentOperations all = new RecentOperations(0, history.operations());
     long reads = all.reads().operations().size();
     long failed = all.reads().failures();

@@ -93,9 +93,8 @@ class AcrossMachinesTest {
     Timeframes frames = new Timeframes(run(seed, 0, 0), 0);
     History all = frames.seenFrom(0);
 
-    assertThat(frames.blurNanos(0)).isBetween(MILLI, 10 * MILLI);
+    assertThat(frames.medianBlurNanos()).isBetween(MILLI, 10 * MILLI);
     assertThat(all.operations()).allMatch(one -> one.endNanos() - one.startNanos() <= 11 * MILLI);
-    assertThat(frames.shiftedTo(0).operations()).allMatch(one -> one.latencyNanos() == MILLI / 4);
     assertThat(new NothingStale().check(all).ok()).isTrue();
     assertThat(new NothingStale().check(new Timeframes(run(seed, 0, 80), 0).seenFrom(0)).ok())
         .isFalse();

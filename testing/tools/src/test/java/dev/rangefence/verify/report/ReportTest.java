@@ -34,7 +34,7 @@ class ReportTest {
     return new Report(
         "story",
         history,
-        Checker.checkAll(history, history),
+        Checker.checkAll(history),
         List.of(checks),
         Map.of(),
         Footprints.NONE,
