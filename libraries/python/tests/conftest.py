@@ -3,7 +3,8 @@ import select
 import socket
 import socketserver
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from urllib.parse import urlsplit
 
 import pytest
@@ -52,6 +53,15 @@ def relayed(relay: Relay) -> Client:
 @pytest.fixture(params=[{}, {"protocol": 3, "decode_responses": True}], ids=["resp2", "resp3"])
 def client(request: pytest.FixtureRequest) -> Client:
     return Client(redis.Redis.from_url(os.environ["GATEWAY_URL"], **request.param))
+
+
+@pytest.fixture(params=[2, 3], ids=["resp2", "resp3"])
+def connect(request: pytest.FixtureRequest) -> Callable[..., redis.Redis]:
+    """Without driver_info, each connection takes 5,000 lines to look up redis-py's version."""
+    url = os.environ["GATEWAY_URL"]
+    return partial(
+        redis.Redis.from_url, url, protocol=request.param, driver_info=redis.DriverInfo()
+    )
 
 
 @pytest.fixture

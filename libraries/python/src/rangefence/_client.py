@@ -6,17 +6,14 @@ from itertools import chain
 from typing import Any, TypeVar
 
 from redis import Redis
-from redis.client import NEVER_DECODE
-from redis.exceptions import AuthenticationError, RedisError, ResponseError
 
 from rangefence._answers import Key, Version, to_bytes
 from rangefence._batch import Batch
-from rangefence._errors import ConflictError, ReadError, RefusedError, UnknownOutcomeError
+from rangefence._connections import connections_of, exchange
+from rangefence._errors import ReadError
 from rangefence._reads import CLAUSES_IN_A_COMMAND, Answers, Clause, Reader, Snapshot, read_in_steps
 
 T = TypeVar("T")
-
-BY_FIRST_WORD = {"CONFLICT": ConflictError, "UNKNOWN": UnknownOutcomeError}
 
 
 class Client(Reader):
@@ -49,6 +46,10 @@ class Client(Reader):
         reply = self._write(b"RF.BATCH", *batch._words)
         return None if reply == "OK" else Version(reply)
 
+    def close(self) -> None:
+        """Closes the connections that no call is using. A later call opens a new one."""
+        connections_of(self._redis).close_idle()
+
     def _answer(self, clauses: dict[Clause, None]) -> Answers:
         if len(clauses) > CLAUSES_IN_A_COMMAND:
             raise ReadError(
@@ -58,31 +59,9 @@ class Client(Reader):
         return dict(zip(clauses, answers, strict=True))
 
     def _read(self, words: builtins.list[bytes]) -> builtins.list[Any]:
-        try:
-            reply: builtins.list[Any] = self._redis.execute_command(*words, **{NEVER_DECODE: True})
-        except RedisError as error:
-            raise ReadError(str(error)) from error
+        reply: builtins.list[Any] = exchange(self._redis, words, writes=False)
         return reply
 
     def _write(self, *words: Key) -> str:
-        """Sends one copy. After a resend, a conflict or a refusal could hide the first's commit."""
-        command = [to_bytes(word) for word in words]
-        pool = self._redis.connection_pool
-        try:
-            connection = pool.get_connection()
-        except RedisError as error:
-            raise RefusedError(str(error)) from error
-        try:
-            connection.send_command(*command)
-            reply: bytes = connection.read_response(disable_decoding=True)
-        except (ResponseError, AuthenticationError) as error:
-            outcome = BY_FIRST_WORD.get(str(error).partition(" ")[0], RefusedError)
-            raise outcome(str(error)) from None
-        except BaseException as error:
-            connection.disconnect()  # Or its next user could get this write's reply.
-            if isinstance(error, RedisError):
-                raise UnknownOutcomeError(str(error)) from error
-            raise
-        finally:
-            pool.release(connection)
+        reply: bytes = exchange(self._redis, [to_bytes(word) for word in words], writes=True)
         return reply.decode()

@@ -63,9 +63,9 @@ class Snapshot(Reader):
     def __init__(self, send: Send, deadline: float, token: bytes, known: Answers) -> None:
         self._send = send
         self._deadline = deadline
-        self._token = token
-        self._known = known  # In the token's order.
-        self._lock = threading.Lock()
+        # The answers are in the token's order. They are one value, so no exception can part them.
+        self._seen = token, known
+        self._lock = threading.RLock()  # An interruption may leave it held.
         self._changed = False
         self._ended = False
 
@@ -73,21 +73,22 @@ class Snapshot(Reader):
         with self._lock:
             if self._ended:
                 raise RuntimeError("a snapshot may be used only until its function has ended")
-            new = [clause for clause in clauses if clause not in self._known]
+            new = [clause for clause in clauses if clause not in self._seen[1]]
             for start in range(0, len(new), CLAUSES_IN_A_COMMAND):
                 self._step(new[start : start + CLAUSES_IN_A_COMMAND])
             if self._changed:
                 raise ReadError("a key of the snapshot has changed; the read starts again")
-            return self._known
+            return self._seen[1]
 
     def _step(self, new: builtins.list[Clause]) -> None:
         if time.monotonic() >= self._deadline:
             raise ReadError("the snapshot's time is up")
-        self._token, earlier, answers = self._send([b"RF.STEP", self._token, *chain(*new)])
+        token, known = self._seen
+        token, earlier, answers = self._send([b"RF.STEP", token, *chain(*new)])
         if earlier is not None:
             self._changed = True
-            self._known = dict(zip(self._known, earlier, strict=True))
-        self._known.update(zip(new, answers, strict=True))
+            known = dict(zip(known, earlier, strict=True))
+        self._seen = token, known | dict(zip(new, answers, strict=True))
 
     def _end(self) -> bool:
         """Says whether what the function made of this view stands."""
@@ -108,4 +109,4 @@ def read_in_steps(send: Send, reader: Callable[[Snapshot], T], timeout: float) -
         else:
             if view._end():
                 return result
-        view = Snapshot(send, view._deadline, view._token, view._known)
+        view = Snapshot(send, view._deadline, *view._seen)

@@ -50,7 +50,7 @@ final class ExactReads {
       List<ReadClause> clauses,
       Duration timeout,
       Function<List<Finding>, Resp> reply) {
-    if (from.transaction().isUnderWay()) {
+    if (from.transaction().isOpen() || from.transaction().isWatching()) {
       throw new BadCommand("ERR RF.READ and RF.STEP are not allowed after WATCH or inside MULTI");
     }
     clauses.forEach(clause -> from.require(Right.READ, clause.name()));

@@ -1,0 +1,118 @@
+"""Lends a connection to one command at a time, and reuses it only after a whole reply.
+
+A signal's exception can end a call at any line, also in an `except` or `finally` block. So no
+answer depends on cleaning up: a connection is lost unless it is put back. redis-py's pool works the
+other way round, and takes back connections with a reply outstanding. Only its settings are used.
+"""
+
+import os
+from contextlib import suppress
+from queue import Empty, SimpleQueue
+from typing import Any
+from weakref import WeakKeyDictionary, WeakSet
+
+from redis import ConnectionPool, Redis
+from redis.connection import Connection
+from redis.exceptions import AuthenticationError, MaxConnectionsError, RedisError, ResponseError
+
+from rangefence._errors import ConflictError, ReadError, RefusedError, UnknownOutcomeError
+
+BY_FIRST_WORD = {"CONFLICT": ConflictError, "UNKNOWN": UnknownOutcomeError}
+
+
+class Turn:
+    """The right to use one connection. If an exception loses it, another is made."""
+
+
+class Connections:
+    """Those of one process, with the settings and the limit of a pool of redis-py."""
+
+    def __init__(self, settings: ConnectionPool) -> None:
+        self.pid = os.getpid()
+        self.idle: list[Connection] = []
+        self.free_turns: SimpleQueue[Turn] = SimpleQueue()
+        self._turns: WeakSet[Turn] = WeakSet()
+        self._settings = settings
+
+    def await_turn(self) -> Turn:
+        with suppress(Empty):
+            return self.free_turns.get_nowait()
+        turn = Turn()
+        if len(self._turns) < self._settings.max_connections:
+            self._turns.add(turn)
+            return turn
+        try:  # Only a BlockingConnectionPool waits.
+            return self.free_turns.get(timeout=getattr(self._settings, "timeout", 0))
+        except Empty:
+            raise MaxConnectionsError("all of max_connections are in use") from None
+
+    def take(self) -> Connection:
+        with suppress(IndexError):
+            while True:
+                connection = self.idle.pop()
+                with suppress(RedisError):  # The gateway has closed it.
+                    if not connection.can_read():
+                        return connection
+                connection.disconnect()
+        new: Connection = self._settings.connection_class(**self._settings.connection_kwargs)
+        new.connect()
+        return new
+
+    def close_idle(self) -> None:
+        with suppress(IndexError):
+            while True:
+                self.idle.pop().disconnect()
+
+
+_BY_REDIS: WeakKeyDictionary[Redis, Connections] = WeakKeyDictionary()
+
+
+def connections_of(redis: Redis) -> Connections:
+    connections = _BY_REDIS.get(redis)
+    if connections is None or connections.pid != os.getpid():
+        connections = _BY_REDIS[redis] = Connections(redis.connection_pool)
+    return connections
+
+
+def exchange(redis: Redis, command: list[bytes], *, writes: bool) -> Any:  # noqa: ANN401
+    """Returns the command's own reply, or raises the error that says what became of it."""
+    connections = connections_of(redis)
+    turn = connection = None
+    try:
+        turn = connections.await_turn()
+        connection = connections.take()
+        # After a resend, a conflict or a refusal could hide the first copy's commit.
+        reply = _ask(connection, command) if writes else _ask_with_retries(connection, command)
+        answered, connection = connection, None
+        connections.idle.append(answered)
+    except RedisError as error:
+        if connection is not None:
+            connections.close_idle()  # Or each would cost a timeout, if their gateway is frozen.
+        if not writes:
+            raise ReadError(str(error)) from error
+        if connection is None or isinstance(error, AuthenticationError):
+            raise RefusedError(str(error)) from error
+        raise UnknownOutcomeError(str(error)) from error
+    finally:
+        if turn is not None:
+            connections.free_turns.put(turn)
+        if connection is not None:
+            connection.disconnect()
+    if isinstance(reply, ResponseError):
+        outcome = BY_FIRST_WORD.get(str(reply).partition(" ")[0], RefusedError)
+        raise (outcome if writes else ReadError)(str(reply))
+    return reply
+
+
+def _ask(connection: Connection, command: list[bytes]) -> object:
+    connection.send_command(*command)
+    try:
+        return connection.read_response(disable_decoding=True)
+    except ResponseError as reply:
+        return reply.with_traceback(None)  # Or a cycle would keep the caller's turn alive.
+
+
+def _ask_with_retries(connection: Connection, command: list[bytes]) -> object:
+    return connection.retry.call_with_retry(
+        lambda: _ask(connection, command), lambda _: connection.disconnect()
+    )
