@@ -1,40 +1,9 @@
-import {
-  ClientClosedError,
-  ClientOfflineError,
-  ErrorReply,
-  RESP_TYPES,
-  TimeoutError,
-} from "redis";
 import { type Key, toBytes, type Version } from "./answers.js";
 import type { Batch, Condition } from "./batch.js";
-import {
-  ConflictError,
-  ReadError,
-  RefusedError,
-  UnknownOutcomeError,
-  type WriteError,
-} from "./errors.js";
+import { ReadError } from "./errors.js";
+import { exchange, type Redis } from "./exchange.js";
 import { type Answers, type Clause, distinct, Reader } from "./reader.js";
 import { CLAUSES_IN_A_COMMAND, readInSteps } from "./snapshot.js";
-
-/** A client or a pool of node-redis. */
-export interface Redis {
-  sendCommand(words: Key[], options: object): Promise<unknown>;
-}
-
-const AS_BYTES = { [RESP_TYPES.BLOB_STRING]: Buffer };
-
-/** The errors with which node-redis says that it never sent a command. It sends none twice. */
-const UNSENT = [ClientClosedError, ClientOfflineError, TimeoutError];
-
-function outcomeOf(cause: Error): typeof WriteError {
-  if (!(cause instanceof ErrorReply)) {
-    return UNSENT.some((kind) => cause instanceof kind) ? RefusedError : UnknownOutcomeError;
-  } else if (cause.message.startsWith("CONFLICT ")) {
-    return ConflictError;
-  }
-  return cause.message.startsWith("UNKNOWN ") ? UnknownOutcomeError : RefusedError;
-}
 
 /**
  * The address, TLS and login are those of `redis`.
@@ -95,24 +64,18 @@ export class Client extends Reader {
     if (timeout <= 0) {
       throw new ReadError("the snapshot's time is up");
     }
-    try {
-      return (await this.#send(words, timeout)) as unknown[];
-    } catch (cause) {
-      throw new ReadError((cause as Error).message, { cause });
+    const result = await exchange(this.#redis, words, timeout);
+    if ("cause" in result) {
+      throw new ReadError(result.cause.message, { cause: result.cause });
     }
+    return result.reply as unknown[];
   }
 
   async #write(words: Key[]): Promise<string> {
-    const command = words.map(toBytes);
-    try {
-      return String(await this.#send(command, this.#timeout));
-    } catch (cause) {
-      throw new (outcomeOf(cause as Error))((cause as Error).message, { cause });
+    const result = await exchange(this.#redis, words.map(toBytes), this.#timeout);
+    if ("cause" in result) {
+      throw new result.outcome(result.cause.message, { cause: result.cause });
     }
-  }
-
-  #send(words: Key[], timeout: number): Promise<unknown> {
-    const options = { typeMapping: AS_BYTES, timeout: Math.ceil(timeout), rejectInFlight: true };
-    return this.#redis.sendCommand(words, options);
+    return String(result.reply);
   }
 }

@@ -1,10 +1,16 @@
-import type { Key } from "./answers.js";
+import type { Entry, Key, Listing } from "./answers.js";
 import { ReadError } from "./errors.js";
-import { type Answers, type Clause, distinct, Reader } from "./reader.js";
+import { type Answers, type Clause, distinct, type ListOptions, Reader } from "./reader.js";
 
 type Send = (words: Key[]) => Promise<unknown>;
 
 export const CLAUSES_IN_A_COMMAND = 1024;
+
+/** A rerun rejects calls that the function has not awaited yet. Node would exit on those. */
+function mayGoUnheard<T>(call: Promise<T>): Promise<T> {
+  call.catch(() => {});
+  return call;
+}
 
 /** One run's view. Calls that are made side by side travel as one step. */
 class Snapshot extends Reader {
@@ -20,6 +26,22 @@ class Snapshot extends Reader {
     public known: Answers,
   ) {
     super();
+  }
+
+  override get(key: Key): Promise<Entry> {
+    return mayGoUnheard(super.get(key));
+  }
+
+  override getAll(keys: Iterable<Key>): Promise<Entry[]> {
+    return mayGoUnheard(super.getAll(keys));
+  }
+
+  override list(prefix: Key, options?: ListOptions): Promise<Listing> {
+    return mayGoUnheard(super.list(prefix, options));
+  }
+
+  override listAll(prefixes: Iterable<Key>, options?: ListOptions): Promise<Listing[]> {
+    return mayGoUnheard(super.listAll(prefixes, options));
   }
 
   protected async answer(clauses: Clause[]): Promise<Answers> {

@@ -10,6 +10,7 @@ import {
   ConflictError,
   type Key,
   ReadError,
+  type Reader,
   RefusedError,
   UnknownOutcomeError,
 } from "rangefence";
@@ -98,7 +99,9 @@ test("a long listing comes whole, and can be read in a snapshot", async () => {
   for (let start = 0; start < keys.length; start += 500) {
     await putAll(keys.slice(start, start + 500), String(start));
   }
-  const found = await client.snapshot(async (view) => view.getAll((await view.list("{long}")).keys));
+  const found = await client.snapshot(async (view) =>
+    view.getAll((await view.list("{long}")).keys),
+  );
   deepEqual(
     found.map(({ value }) => Number(value)),
     keys.map((_, i) => i - (i % 500)),
@@ -119,12 +122,53 @@ test("a change between steps runs the function again, even if it swallows the er
   deepEqual(seen.map(Number), [6, 6, 6]);
 });
 
+/** Runs a snapshot whose first key changes before `rest`, in a process that a rejection may end. */
+function rerunInAProcess(key: string, rest: (view: Reader) => Promise<unknown>): void {
+  const input = `
+    import { Client } from "rangefence";
+    import { createClient } from "redis";
+    const redis = await createClient({ url: process.env.GATEWAY_URL }).connect();
+    const client = new Client(redis);
+    let runs = 0;
+    await client.snapshot(async (view) => {
+      const { version } = await view.get("${key}");
+      if (runs++ === 0) await client.put("${key}", "", { ifVersion: version });
+      await (${rest})(view);
+    });
+    await redis.close();
+    process.stdout.write(String(runs));`;
+  equal(String(execFileSync("node", ["--input-type=module"], { input, stdio: "pipe" })), "2");
+}
+
+test("a rerun does not end the process over reads that are not awaited yet", () => {
+  rerunInAProcess("{unheard}", async (view) => {
+    for (const call of [
+      view.get("a"),
+      view.get("b"),
+      view.getAll(["c"]),
+      view.list("{d}"),
+      view.listAll(["{e}"]),
+    ]) {
+      await call;
+    }
+  });
+});
+
+test("nor over the function's own promises", { todo: "a rerun rejects those too" }, () => {
+  rerunInAProcess("{unheard-helper}", async (view) => {
+    for (const call of ["a", "b"].map(async (key) => (await view.get(key)).value)) {
+      await call;
+    }
+  });
+});
+
 test("calls side by side share a round trip", async () => {
   let commands = 0;
   const counting = new Client({
-    sendCommand: (words, options) => {
+    isOpen: true,
+    execute: (task) => {
       commands++;
-      return pool.sendCommand(words, options);
+      return pool.execute(task);
     },
   });
   await counting.snapshot((view) =>

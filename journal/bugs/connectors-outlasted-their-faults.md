@@ -1,0 +1,31 @@
+# The Python and Node clients failed for longer than their faults
+
+An independent test found all four.
+
+## Node kept a silent connection
+
+After a gateway froze, every call timed out on the same connection, though new connections reached another gateway. node-redis only rejects the call, and its pool takes the connection back.
+
+After a timeout the client now keeps the connection out of the pool, and sends a `PING`. If that has no reply within 2 s, it closes the socket and dials again.
+Closing at the first timeout would cut a shared connection whenever a snapshot's last step had a millisecond left.
+A silent handshake is ended too, since `connectTimeout` covers only the dial. A connection that is dialling is left alone: by reading, `destroy` and `connect` would start a second loop on one queue of replies.
+A pool's new connection that is silent in its first handshake never reaches us, and keeps its place in the pool.
+
+Test: `links.test.ts`, which stalls a link at each byte.
+
+## Node exited at a snapshot's rerun
+
+A rerun rejects all calls of the step, and Node exits on a rejection that nobody awaits yet. The view now marks its calls as handled. Test: `client.test.ts`.
+
+**Still open** for a promise that the function derives, as with an `async` helper that it starts and awaits later. Its test is marked `todo`. A library cannot mark that promise.
+Never settling the calls would skip the function's `finally` blocks, and so keep its locks. Answering them would show the function two instants.
+
+## One refused `WATCH` stopped Python's reads
+
+redis-py sends no `UNWATCH` after an error, and the gateway refused `RF.READ` on a connection with a failed `WATCH`. It now refuses only while something is watched or queued.
+Test: `test_a_refused_watch_stops_no_read`.
+
+## A failed `WATCH` fails the pool's next transaction
+
+**Still open, since no exact rule exists.** One program sends `WATCH`, gets an error, and later sends an unrelated `MULTI` to `EXEC`. Another sends `WATCH`, never looks at the reply, and relies on it in its `MULTI` to `EXEC`.
+The gateway gets the same bytes at the same times from both. To commit for the first is to commit unguarded for the second. So the first gets one `EXECABORT`, which changes nothing.

@@ -1,0 +1,124 @@
+import { errorMonitor } from "node:events";
+import { ClientOfflineError, ErrorReply, RESP_TYPES, TimeoutError, TimeoutReadError } from "redis";
+import type { Key } from "./answers.js";
+import { ConflictError, RefusedError, UnknownOutcomeError, type WriteError } from "./errors.js";
+
+/** What `createClient` of node-redis makes. */
+export interface Connection {
+  readonly isOpen: boolean;
+  readonly isReady: boolean;
+  sendCommand(words: Key[], options: object): Promise<unknown>;
+  connect(): Promise<unknown>;
+  destroy(): void;
+  on(event: string | symbol, listener: () => void): unknown;
+}
+
+/** What `createClientPool` of node-redis makes. */
+export interface Pool {
+  readonly isOpen: boolean;
+  execute(task: (connection: Connection) => Promise<void>): Promise<unknown>;
+}
+
+/** A client or a pool of node-redis. */
+export type Redis = Connection | Pool;
+
+/** A command's own reply, or else why there is none, and what that means for a write. */
+type Result = { reply: unknown } | { cause: Error; outcome: typeof WriteError };
+
+const AS_BYTES = { [RESP_TYPES.BLOB_STRING]: Buffer };
+
+/** A gateway answers each command within 2 s. */
+const PROBE = { timeout: 2000, rejectInFlight: true };
+
+/** Sends a command at most once. A pool gets its connection back only with no reply outstanding. */
+export function exchange(redis: Redis, words: Key[], timeout: number): Promise<Result> {
+  return new Promise((resolve) => {
+    // A pool can both run a task and reject it, in either order. The first of the two decides.
+    let decided = false;
+    const use = async (connection: Connection): Promise<void> => {
+      if (!decided) {
+        const watchdog = Watchdog.of(connection);
+        decided = true;
+        const result = await ask(connection, words, timeout);
+        resolve(result);
+        if ("cause" in result && isTimeout(result.cause)) {
+          await watchdog.redialIfSilent(() => redis === connection || redis.isOpen);
+        }
+      }
+    };
+    ("execute" in redis ? redis.execute(use) : use(redis)).catch((cause: Error) => {
+      if (!decided) {
+        decided = true;
+        resolve({ cause, outcome: RefusedError });
+      }
+    });
+  });
+}
+
+async function ask(connection: Connection, words: Key[], timeout: number): Promise<Result> {
+  if (!connection.isOpen) {
+    return { cause: new Error("the connection is closed"), outcome: RefusedError };
+  }
+  try {
+    const options = { typeMapping: AS_BYTES, timeout: Math.ceil(timeout), rejectInFlight: true };
+    return { reply: await connection.sendCommand(words, options) };
+  } catch (cause) {
+    return { cause: cause as Error, outcome: outcomeOf(cause, connection) };
+  }
+}
+
+function outcomeOf(cause: unknown, connection: Connection): typeof WriteError {
+  if (cause instanceof TimeoutError || cause instanceof ClientOfflineError) {
+    return RefusedError; // node-redis makes these for one command, which it has not written.
+  } else if (!(cause instanceof ErrorReply) || cause.message.startsWith("UNKNOWN ")) {
+    return UnknownOutcomeError;
+  } else if (cause.message.startsWith("CONFLICT ")) {
+    return ConflictError;
+  }
+  // The error of a handshake also rejects the commands that were sent behind it.
+  return connection.isReady ? RefusedError : UnknownOutcomeError;
+}
+
+function isTimeout(cause: unknown): boolean {
+  return cause instanceof TimeoutError || cause instanceof TimeoutReadError;
+}
+
+/** Replaces a connection's socket once it is silent. node-redis would wait on it for ever. */
+class Watchdog {
+  static readonly #all = new WeakMap<Connection, Watchdog>();
+  #inHandshake = false;
+  #probing = false;
+
+  static of(connection: Connection): Watchdog {
+    return Watchdog.#all.get(connection) ?? new Watchdog(connection);
+  }
+
+  private constructor(readonly connection: Connection) {
+    for (const event of ["connect", "ready", "end", errorMonitor]) {
+      connection.on(event, () => {
+        this.#inHandshake = event === "connect";
+      });
+    }
+    Watchdog.#all.set(connection, this);
+  }
+
+  async redialIfSilent(isWanted: () => boolean): Promise<void> {
+    if (this.#probing) {
+      return;
+    }
+    this.#probing = true;
+    const silent = await this.connection.sendCommand(["PING"], PROBE).then(() => false, isTimeout);
+    this.#probing = false;
+    const { isOpen, isReady } = this.connection;
+    // In any other state node-redis is dialling, and two sockets would share one queue of replies.
+    if (silent && (isReady || this.#inHandshake)) {
+      this.connection.destroy();
+      if (!isReady) {
+        await new Promise(setImmediate); // The handshake's own loop must see the end first.
+      }
+      if (isOpen && isWanted()) {
+        this.connection.connect().catch(() => {}); // It reports to the "error" listeners too.
+      }
+    }
+  }
+}

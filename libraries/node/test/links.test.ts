@@ -1,0 +1,201 @@
+/** A call gets its own reply or a true outcome, whatever becomes of its connection. */
+import { equal, ok, rejects } from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { after, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, ReadError, RefusedError } from "rangefence";
+import { createClient, createClientPool } from "redis";
+
+const gateway = new URL(process.env.GATEWAY_URL as string);
+const PATIENT = { timeout: 600_000 };
+const direct = await createClient({ url: gateway.href }).connect();
+after(() => direct.destroy());
+const witness = new Client(direct, PATIENT);
+const ignore = (): void => {};
+
+/** Passes connections on to the gateway. `pass` gets each chunk, with its connection's number. */
+class Relay {
+  pass = (data: Buffer, to: Socket, _link: number): unknown => to.write(data);
+  links = 0;
+  readonly #sockets: Socket[] = [];
+  readonly #server = createServer((near) => {
+    const link = this.links++;
+    const far = connect(Number(gateway.port), gateway.hostname);
+    for (const [from, to] of [
+      [near, far],
+      [far, near],
+    ]) {
+      this.#sockets.push(from);
+      from.on("data", (data) => this.pass(data, to, link));
+      from.on("close", () => to.end()).on("error", ignore);
+    }
+  });
+
+  async listen(): Promise<string> {
+    await once(this.#server.listen(0, "127.0.0.1").unref(), "listening");
+    return `redis://127.0.0.1:${(this.#server.address() as AddressInfo).port}`;
+  }
+
+  cut(): void {
+    for (const socket of this.#sockets.splice(0)) {
+      socket.destroy();
+    }
+  }
+
+  close(): void {
+    this.#server.close();
+    this.cut();
+  }
+}
+
+function outcomeOf(write: Promise<unknown>): Promise<string> {
+  return write.then(
+    () => "committed",
+    (error) => error.outcome,
+  );
+}
+
+async function awaitOwnAnswer(client: Client): Promise<void> {
+  for (const end = Date.now() + 60_000; Date.now() < end; await sleep(50)) {
+    const entry = await client.get("{links}missing").catch((e) => ok(e instanceof ReadError));
+    if (entry) {
+      return equal(entry.value, null);
+    }
+  }
+  throw new Error("the client never got over the fault");
+}
+
+/** Has one client redial and write for each number, and breaks that link after so many bytes. */
+async function writeWithFaults(
+  pooled: boolean,
+  cuts: boolean,
+  places: number[],
+): Promise<{ outcome: string; bytes: number }[]> {
+  const relay = new Relay();
+  const options = { url: await relay.listen() };
+  const redis = pooled ? createClientPool(options, { maximum: 1 }) : createClient(options);
+  await redis.on("error", ignore).connect();
+  const client = new Client(redis, cuts ? PATIENT : { timeout: 200 });
+  const results = [];
+  try {
+    await awaitOwnAnswer(client);
+    for (const place of places) {
+      const key = randomUUID();
+      const { version } = await witness.get(key);
+      const faulty = relay.links;
+      let bytes = 0;
+      relay.pass = (data, to, link) => {
+        to.write(link === faulty ? data.subarray(0, Math.max(0, place - bytes)) : data);
+        bytes += link === faulty ? data.length : 0;
+        return link === faulty && cuts && bytes > place && to.end();
+      };
+      relay.cut();
+      await once(redis, "error");
+      const outcome = await outcomeOf(client.put(key, "allow", { ifVersion: version }));
+      results.push({ outcome, bytes });
+      await awaitOwnAnswer(client);
+      if (outcome !== "unknown") {
+        equal(outcome, (await witness.get(key)).value ? "committed" : "refused", `byte ${place}`);
+      }
+    }
+    return results;
+  } finally {
+    redis.destroy();
+    relay.close();
+  }
+}
+
+describe("at each byte of a handshake, a write and their replies", { concurrency: true }, () => {
+  const CLIENTS = 48;
+  for (const pooled of [true, false]) {
+    for (const cuts of [true, false]) {
+      test(`a ${pooled ? "pooled" : "single"} link ${cuts ? "is cut" : "stalls"}`, async () => {
+        const [unharmed] = await writeWithFaults(pooled, true, [Infinity]);
+        equal(unharmed.outcome, "committed");
+        const places = [...Array(unharmed.bytes).keys()];
+        const results = await Promise.all(
+          Array.from({ length: CLIENTS }, (_, share) =>
+            writeWithFaults(
+              pooled,
+              cuts,
+              places.filter((place) => place % CLIENTS === share),
+            ),
+          ),
+        );
+        ok(results.flat().some(({ outcome }) => outcome === "unknown"));
+      });
+    }
+  }
+});
+
+test("a dial that fails does not speak for a write on another connection", async (t) => {
+  const relay = new Relay();
+  const pool = createClientPool(
+    { url: await relay.listen(), socket: { reconnectStrategy: false } },
+    { acquireTimeout: 0 },
+  );
+  await pool.on("error", ignore).connect();
+  t.after(() => pool.destroy());
+  const client = new Client(pool, PATIENT);
+  const { version } = await witness.get("{dial}");
+  const held: (() => unknown)[] = [];
+  relay.pass = (data, to, link) => {
+    if (link === 0 && data.includes("RF.CAS")) {
+      held.push(() => pool.once("error", () => setImmediate(() => to.write(data))));
+    } else if (link === 1 && data.includes("HELLO")) {
+      held.push(() => to.write("NO-SUCH-COMMAND\r\n"));
+    } else {
+      to.write(data);
+    }
+    return held.length === 2 && held.splice(0).map((release) => release());
+  };
+  const [, written] = await Promise.all([
+    client.get("{dial}"),
+    client.put("{dial}", "allow", { ifVersion: version }),
+  ]);
+  equal((await witness.get("{dial}")).version, written);
+});
+
+test("a write that the pool has refused is not sent later", async () => {
+  let late = async (): Promise<void> => {};
+  const client = new Client({
+    isOpen: true,
+    execute: (task) => {
+      late = () => task(direct);
+      return Promise.reject(new Error("no connection"));
+    },
+  });
+  const before = await witness.get("{late}");
+  await rejects(client.put("{late}", "allow", { ifVersion: before.version }), RefusedError);
+  await late();
+  equal((await witness.get("{late}")).value, null);
+});
+
+test("a handshake's error does not speak for the write behind it", async (t) => {
+  const relay = new Relay();
+  const redis = await createClient({ url: await relay.listen() })
+    .on("error", ignore)
+    .connect();
+  t.after(() => redis.destroy());
+  const { version } = await witness.get("{behind}");
+  relay.pass = (data, to, link) =>
+    to.write(link === 1 && data.includes("proto") ? "-ERR not now\r\n" : data);
+  relay.cut();
+  await once(redis, "error");
+  const write = new Client(redis, PATIENT).put("{behind}", "allow", { ifVersion: version });
+  equal(await outcomeOf(write), "unknown");
+});
+
+test("a reply that comes late goes to nobody else", async (t) => {
+  const relay = new Relay();
+  const redis = await createClient({ url: await relay.listen() }).connect();
+  t.after(() => redis.destroy());
+  await witness.put("{slow}", "allow", { ifVersion: (await witness.get("{slow}")).version });
+  const { pass } = relay;
+  const failed = rejects(new Client(redis, { timeout: 100 }).get("{slow}"), ReadError);
+  relay.pass = (...chunk) => failed.then(() => pass(...chunk));
+  await failed;
+  await awaitOwnAnswer(new Client(redis, PATIENT));
+});
