@@ -14,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +22,21 @@ import java.util.stream.IntStream;
 /** Calls the procedures of {@code guards.sql}, and reads their outcomes. */
 final class Changes {
   record Install(Interval interval, Token token, HolderId holder) {}
+
+  /** Writes of the same keys, each of which overwrites the one before. All apply, or none. */
+  record Run(List<Write> writes) {
+    static Run of(Write... writes) {
+      return new Run(List.of(writes));
+    }
+
+    int cost() {
+      return writes.stream().mapToInt(Write::cost).sum();
+    }
+
+    private Change lowest() {
+      return Collections.min(writes.getFirst().changes(), BY_KEY);
+    }
+  }
 
   /** The results of one durable commit, in the order of its requests. */
   record Committed<R>(List<R> results, CommitMark mark) {}
@@ -39,26 +55,33 @@ final class Changes {
 
   private Changes() {}
 
-  static Committed<WriteResult> write(SqlSession session, List<Write> writes)
+  static Committed<WriteResult> write(SqlSession session, List<Run> runs)
       throws SQLException, NotApplied {
-    List<List<Change>> changes =
-        writes.stream().map(write -> write.changes().stream().sorted(BY_KEY).toList()).toList();
+    List<Change> lowest = runs.stream().map(Run::lowest).toList();
     List<Integer> order =
-        IntStream.range(0, writes.size())
+        IntStream.range(0, runs.size())
             .boxed()
-            .sorted(Comparator.comparing(i -> changes.get(i).getFirst(), BY_KEY))
+            .sorted(Comparator.comparing(lowest::get, BY_KEY))
             .toList();
-    List<Change> all = order.stream().flatMap(i -> changes.get(i).stream()).toList();
+    List<Write> writes = order.stream().flatMap(i -> runs.get(i).writes().stream()).toList();
+    List<Change> all =
+        writes.stream().flatMap(write -> write.changes().stream().sorted(BY_KEY)).toList();
+    IntStream sizes =
+        IntStream.concat(
+            writes.stream().mapToInt(write -> write.changes().size()),
+            order.stream().mapToInt(i -> runs.get(i).writes().size()));
     try (PreparedStatement call = session.prepare("call rangefence.write(?,?,?,?,?,?,?)")) {
-      call.setObject(3, order.stream().mapToLong(i -> writes.get(i).position()).toArray());
-      call.setObject(4, order.stream().mapToLong(i -> writes.get(i).version().value()).toArray());
-      call.setObject(5, order.stream().mapToInt(i -> changes.get(i).size()).toArray());
+      call.setObject(3, writes.stream().mapToLong(Write::position).toArray());
+      call.setObject(4, writes.stream().mapToLong(write -> write.version().value()).toArray());
+      call.setObject(5, sizes.toArray());
       call.setObject(6, Lookups.arrays(all.stream().map(Change::key).toList()));
       call.setObject(7, values(all));
       Committed<Outcome> commit = commit(session, call);
-      WriteResult[] results = new WriteResult[writes.size()];
-      for (int sent = 0; sent < results.length; sent++) {
-        results[order.get(sent)] = ofWrite(commit.results().get(sent));
+      WriteResult[] results = new WriteResult[runs.size()];
+      int sent = 0;
+      for (int run : order) {
+        sent += runs.get(run).writes().size();
+        results[run] = ofWrite(commit.results().get(sent - 1));
       }
       return new Committed<>(List.of(results), commit.mark());
     }
@@ -127,7 +150,7 @@ final class Changes {
       case LOCKED ->
           new WriteResult.Refused(
               WriteResult.Reason.REJECTED,
-              "PostgreSQL: another session holds a lock on a key's row");
+              "PostgreSQL: another session holds a lock on a key's row, or on one that it needs");
     };
   }
 

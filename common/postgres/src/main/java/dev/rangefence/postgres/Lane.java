@@ -20,8 +20,8 @@ final class Lane<Q, A> implements AutoCloseable {
   private static final Logger LOG = System.getLogger(Lane.class.getName());
   private static final int MAX_QUEUED = 16_384;
   private static final long MAX_QUEUED_BYTES = 128 << 20;
-  private static final int MAX_BATCH = 128;
-  private static final int BATCH_BYTES = 2 << 20;
+  static final int MAX_BATCH = 128;
+  static final int BATCH_BYTES = 2 << 20;
 
   /** No query starts while answers of so many bytes wait for their callers. */
   private static final long MAX_UNCONSUMED_BYTES = 32 << 20;

@@ -4,6 +4,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.postgres.Changes.Committed;
 import dev.rangefence.postgres.Changes.Install;
+import dev.rangefence.postgres.Changes.Run;
 import dev.rangefence.postgres.Lookups.Listing;
 import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Cursor;
@@ -12,7 +13,6 @@ import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.Gate;
 import java.sql.SQLException;
@@ -47,7 +47,7 @@ final class Lanes implements AutoCloseable {
   final Lane<Cursor, Unconfirmed<Page>> scans;
   final Lane<Cursor, Unconfirmed<Page>> keyScans;
   final Lane<Lookups.Holding, Unconfirmed<Boolean>> guards;
-  final Lane<Write, Unconfirmed<WriteResult>> writes;
+  final Lane<Run, Unconfirmed<WriteResult>> writes;
   final Lane<Install, Unconfirmed<InstallResult>> installs;
   final Lane<Install, Install> sweeps;
 
@@ -74,7 +74,7 @@ final class Lanes implements AutoCloseable {
         page -> page.answer().entries().stream().mapToInt(entry -> lengthOf(entry.value())).sum());
     keyScans = oneByOne("keys", (db, at) -> Lookups.scan(db, at, false), _ -> Page.TARGET_BYTES);
     guards = oneByOne("guards", (db, holding) -> Lookups.guards(db, holding, standbys), _ -> 0);
-    writes = lane("write", WRITERS, (db, batch) -> pass(db, Changes.write(db, batch)), Write::cost);
+    writes = lane("write", WRITERS, (db, batch) -> pass(db, Changes.write(db, batch)), Run::cost);
     installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
     sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);
     confirmations = lane("confirm", 1, this::confirm, _ -> 0);

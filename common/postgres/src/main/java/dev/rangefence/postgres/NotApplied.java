@@ -26,14 +26,18 @@ final class NotApplied extends Exception {
   private final Reason reason;
   private final String state;
 
+  /** Other programs' triggers and policies run there, and may raise an error of any class. */
+  private final boolean amongTheRows;
+
   NotApplied(Reason reason, String cause) {
-    this(reason, cause, "RF");
+    this(reason, cause, "RF", false);
   }
 
-  private NotApplied(Reason reason, String cause, String state) {
+  private NotApplied(Reason reason, String cause, String state, boolean amongTheRows) {
     super(cause, null, false, false);
     this.reason = reason;
     this.state = state;
+    this.amongTheRows = amongTheRows;
   }
 
   static NotApplied by(Ruling.Closed ruling) {
@@ -47,7 +51,9 @@ final class NotApplied extends Exception {
         state.equals(DISK_FULL)
             ? Reason.DISK_FULL
             : isAmong(PASSING, state) ? Reason.UNAVAILABLE : Reason.REJECTED;
-    return new NotApplied(reason, describe(error), state);
+    ServerErrorMessage sent = sentByServer(error);
+    boolean amongTheRows = sent != null && String.valueOf(sent.getWhere()).contains("write_all(");
+    return new NotApplied(reason, describe(error), state, amongTheRows);
   }
 
   /** Leaves out the server's detail and context, which may quote other users' keys and values. */
@@ -82,7 +88,7 @@ final class NotApplied extends Exception {
 
   /** Whether one request of the call may be to blame, as for a constraint that someone added. */
   boolean mayBeOneRequest() {
-    return !isAmong(GENERAL, state);
+    return !isAmong(GENERAL, state) || (amongTheRows && reason != Reason.UNAVAILABLE);
   }
 
   boolean mayBeOneConnection() {

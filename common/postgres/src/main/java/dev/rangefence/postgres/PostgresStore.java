@@ -10,6 +10,7 @@ import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.postgres.Changes.Install;
+import dev.rangefence.postgres.Changes.Run;
 import dev.rangefence.postgres.Inspector.Inspection;
 import dev.rangefence.postgres.Lookups.Listing;
 import dev.rangefence.postgres.Lookups.Unconfirmed;
@@ -94,15 +95,31 @@ final class PostgresStore implements RestorableStore {
 
   @Override
   public CompletableFuture<WriteResult> write(Write write) {
-    Lanes lanes = storage.lanes();
-    return resultOf(lanes, call(lanes.writes, write));
+    return writeInTurn(List.of(write), 0);
   }
 
-  /** It waits for at most half its time, which leaves the other half for its commit. */
   @Override
   public CompletableFuture<WriteResult> writeSoon(Write write, long withinNanos) {
+    return writeInTurn(List.of(write), withinNanos);
+  }
+
+  @Override
+  public boolean takesInTurn(int writes, long bytes) {
+    return writes <= Lane.MAX_BATCH && bytes <= Lane.BATCH_BYTES;
+  }
+
+  /**
+   * The database gets each of the writes, since other programs may have added constraints. A caller
+   * in a hurry waits for at most half its time, which leaves the other half for its commit.
+   */
+  @Override
+  public CompletableFuture<WriteResult> writeInTurn(List<Write> writes, long withinNanos) {
     Lanes lanes = storage.lanes();
-    Lane.Job<Write, Unconfirmed<WriteResult>> job = lanes.writes.offerAhead(write);
+    Run run = new Run(writes);
+    if (withinNanos == 0) {
+      return resultOf(lanes, call(lanes.writes, run));
+    }
+    Lane.Job<Run, Unconfirmed<WriteResult>> job = lanes.writes.offerAhead(run);
     CompletableFuture<Unconfirmed<WriteResult>> answer = consume(job, await(lanes.writes, job));
     if (job != null) {
       Timer patience =

@@ -24,7 +24,7 @@ final class Schema {
           + " cluster's database. If it does, restore the schema, or let its restore finish";
 
   /** The revision of the routines, kept as the schema's comment. The first had none. */
-  private static final int ROUTINES = 12;
+  private static final int ROUTINES = 13;
 
   private static final int FIRST_COUNTING_ROUTINES = 9;
 

@@ -172,6 +172,9 @@ begin
   end if;
   if changed = cardinality(keys) then
     return array[0, 0, 0, added];
+  elsif fits and changed = (select count(*) from unnest(keys) k, rangefence.row_of(p, k) o where o.version >= v) then
+    raise exception 'a trigger on rangefence.objects has skipped the write'
+      using errcode = 'triggered_action_exception';
   elsif changed > 0 then
     raise exception 'another write changed a key of the batch meanwhile'
       using errcode = 'serialization_failure';
@@ -199,23 +202,61 @@ exception when lock_not_available then
   return false;
 end $$;
 
--- Write i has the next sizes[i] keys and values. If wary, it leaves out those that would wait.
+-- Write i has the next sizes[i] keys and values. Sizes may go on with the length of each run: those are
+-- writes of the same keys that apply together, and whose last outcome is that of all (C5). Each write
+-- must pass other programs' constraints by itself. If wary, it leaves out the runs that would wait.
 create or replace function rangefence.write_all(
   positions bigint[], versions bigint[], sizes int[], keys bytea[], vals bytea[], id bigint, wary boolean)
 returns bigint[] language plpgsql as $$
 declare
+  n int := cardinality(positions);
   outcomes bigint[] := '{}';
+  outcome bigint[];
   done int := 0;
   added int := 0;
+  lo int;
+  hi int := 0;
+  size int;
+  upto int;
   own bytea[];
+  resent boolean;
 begin
-  for i in 1 .. cardinality(positions) loop
-    own := keys[done + 1 : done + sizes[i]];
-    outcomes := outcomes || case
-      when wary and not rangefence.try_rows(positions[i], own) then array[4, 0, 0, 0]
-      else rangefence.write_one(positions[i], versions[i], own, vals[done + 1 : done + sizes[i]], id) end;
-    done := done + sizes[i];
-    added := added + case when outcomes[4 * i - 3] = 0 then outcomes[4 * i] else 0 end;
+  for run in 1 .. n loop
+    exit when hi = n;
+    lo := hi + 1;
+    hi := hi + coalesce(sizes[n + run], 1);
+    size := sizes[lo];
+    upto := done + size * (hi - lo + 1);
+    own := keys[done + 1 : done + size];
+    if wary then
+      begin
+        if not rangefence.try_rows(positions[lo], own) then
+          raise lock_not_available;
+        end if;
+        outcomes := outcomes || rangefence.write_all(positions[lo : hi], versions[lo : hi],
+          sizes[lo : hi] || (hi - lo + 1), keys[done + 1 : upto], vals[done + 1 : upto], id, false);
+      exception when lock_not_available then
+        for i in lo .. hi loop
+          outcomes := outcomes || array[4, 0, 0, 0]::bigint[];
+        end loop;
+      end;
+      done := upto;
+      continue;
+    end if;
+    resent := false;
+    if hi > lo then
+      resent := exists (
+        select from unnest(own) k, rangefence.row_of(positions[lo], k) o where o.version = versions[hi]);
+    end if;
+    for i in lo .. hi loop
+      outcome := case when resent and i < hi then array[0, 0, 0, 0]
+        else rangefence.write_one(positions[i], versions[i], own, vals[done + 1 : done + size], id) end;
+      set constraints all immediate; -- At the commit, a check would pass over a row that is overwritten.
+      set constraints all deferred;
+      outcomes := outcomes || outcome;
+      done := done + size;
+      added := added + case when outcome[1] = 0 then outcome[4] else 0 end;
+    end loop;
   end loop;
   if added > 0 then
     perform rangefence.take_slot(32 + (id % 32)::int, 1, added); -- See count-rows.sql.
@@ -260,6 +301,7 @@ begin
     set local lock_timeout = '200ms';
     outcomes := rangefence.write_all(positions, versions, sizes, keys, vals, id, false);
   exception when lock_not_available then
+    set local lock_timeout = '15ms';
     outcomes := rangefence.write_all(positions, versions, sizes, keys, vals, id, true);
   end;
   perform rangefence.announce_commit();

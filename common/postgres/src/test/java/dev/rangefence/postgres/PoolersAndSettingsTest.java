@@ -91,7 +91,7 @@ class PoolersAndSettingsTest {
 
     try (SqlSession session = Servers.session(server)) {
       for (int attempt = 0; attempt < 2; attempt++) {
-        assertThatThrownBy(() -> Changes.write(session, List.of(GRANT)))
+        assertThatThrownBy(() -> Changes.write(session, List.of(Changes.Run.of(GRANT))))
             .hasMessageContaining("standby has not confirmed");
       }
       List<Install> install = List.of(new Install(Interval.ALL, TOKEN.next(), HolderId.NOBODY));
@@ -184,7 +184,7 @@ class PoolersAndSettingsTest {
     try (Node node = new Node(server.url())) {
       server.sql("alter system set pre_auth_delay = 2");
       server.sql("select pg_reload_conf()");
-      assertThat(node.storage.lanes().writes.offer(GRANT).answer.join().answer())
+      assertThat(node.storage.lanes().writes.offer(Changes.Run.of(GRANT)).answer.join().answer())
           .isEqualTo(Node.APPLIED);
     }
   }

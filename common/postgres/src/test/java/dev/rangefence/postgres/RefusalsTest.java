@@ -10,6 +10,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.postgres.Changes.Run;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Write;
@@ -36,11 +37,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** What a database's administrator may do to it, while a user with few rights writes. */
 @Timeout(120)
 class RefusalsTest {
   private static final String SESSIONS = " from pg_stat_activity where usename = 'app'";
+  private static final String ALLOWED =
+      "create table rangefence.allowed (value bytea primary key);"
+          + " insert into rangefence.allowed values ('old'), ('good');"
+          + " alter table rangefence.objects add foreign key (value) references rangefence.allowed";
 
   @TempDir static Path folder;
   private static LocalPostgres server;
@@ -54,7 +60,8 @@ class RefusalsTest {
         """
         create role app; grant create on database postgres to app;
         create function fail() returns trigger language plpgsql as
-          $$ begin raise exception E'no\\r\\n+OK' using errcode = tg_argv[0]; end $$
+          $$ begin raise exception E'no\\r\\n+OK' using errcode = tg_argv[0]; end $$;
+        create function skip() returns trigger language plpgsql as $$ begin return null; end $$
         """);
   }
 
@@ -146,19 +153,76 @@ class RefusalsTest {
       other.setAutoCommit(false);
       statement.execute("select from rangefence.objects for update");
 
-      List<Write> writes =
-          Stream.of("key", "other")
-              .map(key -> Write.of(Key.of(key), Version.of(TOKEN, 2), Bytes.utf8("secret")))
-              .toList();
+      List<Run> writes =
+          Stream.of("key", "other").map(key -> Run.of(put(key, 2, "secret"))).toList();
       List<WriteResult> results = Changes.write(session, writes).results();
       assertRefused(results.getFirst(), Reason.REJECTED, "holds a lock on a key's row");
       assertThat(results.getLast()).isEqualTo(APPLIED);
     }
   }
 
+  /** Ways in which other programs forbid the value 'bad'. */
+  static Stream<String> rules() {
+    String trigger =
+        "create trigger t before insert or update on rangefence.objects for each row"
+            + " when (new.value = 'bad') execute function ";
+    return Stream.of(
+        "alter table rangefence.objects add check (value <> 'bad')",
+        trigger + "fail('42501')",
+        trigger + "skip()",
+        "alter table rangefence.objects enable row level security, force row level security;"
+            + " create policy p on rangefence.objects using (true)"
+            + " with check (value is distinct from 'bad')",
+        ALLOWED + " initially deferred");
+  }
+
+  @ParameterizedTest
+  @MethodSource("rules")
+  void aWriteThatIsOverwrittenAtOnceMustStillPass(String rule) {
+    server.sql(rule);
+
+    assertRefused(writeInTurn("good", "bad", "good"), Reason.REJECTED, "PostgreSQL");
+    assertRefused(writeInTurn("good", "bad"), Reason.REJECTED, "PostgreSQL");
+    assertThat(node.read("key")).isEqualTo("old");
+    assertThat(writeInTurn("good", "old", "good")).isEqualTo(APPLIED);
+    assertThat(writeInTurn("good", "old", "good")).as("a resend").isEqualTo(APPLIED);
+    assertThat(node.read("key")).isEqualTo("good");
+    assertThat(server.sql("select count(*) from rangefence.refused")).isEqualTo("0");
+  }
+
   @Test
-  void aWriteThatIsRejectedTakesNoOtherWithIt() {
-    server.sql("alter table rangefence.objects add check (value <> 'bad')");
+  void aLockOnARowThatOneWriteRefersToHoldsUpNoOther() throws SQLException, NotApplied {
+    server.sql(ALLOWED + "; insert into rangefence.allowed values ('held')");
+    try (Connection other = DriverManager.getConnection(server.url());
+        Statement statement = other.createStatement();
+        SqlSession session = Servers.session(server)) {
+      other.setAutoCommit(false);
+      statement.execute("select from rangefence.allowed where value = 'held' for update");
+
+      Run held = Run.of(put("key", 2, "good"), put("key", 3, "held"), put("key", 4, "good"));
+      Run free = Run.of(put("free", 5, "old"), put("free", 6, "good"));
+      List<WriteResult> results = Changes.write(session, List.of(held, free)).results();
+      assertRefused(results.getFirst(), Reason.REJECTED, "holds a lock");
+      assertThat(results.getLast()).isEqualTo(APPLIED);
+    }
+    assertThat(node.read("key")).isEqualTo("old");
+    assertThat(node.read("free")).isEqualTo("good");
+  }
+
+  private WriteResult writeInTurn(String... values) {
+    List<Write> writes =
+        IntStream.range(0, values.length).mapToObj(i -> put("key", 2 + i, values[i])).toList();
+    return node.await(store -> store.writeInTurn(writes, 0));
+  }
+
+  private static Write put(String key, int sequence, String value) {
+    return Write.of(Key.of(key), Version.of(TOKEN, sequence), Bytes.utf8(value));
+  }
+
+  @ParameterizedTest
+  @MethodSource("rules")
+  void aWriteThatIsRejectedTakesNoOtherWithIt(String rule) {
+    server.sql(rule);
 
     List<CompletableFuture<WriteResult>> writes =
         IntStream.range(0, 200)

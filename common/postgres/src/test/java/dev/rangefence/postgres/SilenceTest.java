@@ -79,7 +79,8 @@ class SilenceTest {
       connection.setNetworkTimeout(Runnable::run, 500);
       Relay.Hold hold = relay.silenceOpenConnections();
 
-      assertThatThrownBy(() -> Changes.write(new SqlSession(connection, ruling), writes))
+      assertThatThrownBy(() ->
+              Changes.write(new SqlSession(connection, ruling), List.of(new Changes.Run(writes))))
           .isInstanceOf(SQLException.class);
       assertThat(connection.isClosed()).isTrue();
       return hold;

@@ -97,6 +97,22 @@ public interface Store extends AutoCloseable {
     return write(write);
   }
 
+  /**
+   * Like {@link #write} for the last of some writes of the same keys, which took effect in turn
+   * (C5). A store that may refuse a write for what it holds must try each, and apply all or none.
+   *
+   * @param writes under one token, with rising versions
+   * @param withinNanos as for {@link #writeSoon}, or 0
+   */
+  default CompletableFuture<WriteResult> writeInTurn(List<Write> writes, long withinNanos) {
+    return withinNanos == 0 ? write(writes.getLast()) : writeSoon(writes.getLast(), withinNanos);
+  }
+
+  /** Whether {@link #writeInTurn} takes so many writes, with so many bytes of keys and values. */
+  default boolean takesInTurn(int writes, long bytes) {
+    return true;
+  }
+
   /** Sets one key's value, or deletes the key if {@code value} is null. */
   default CompletableFuture<WriteResult> write(Key key, Version version, @Nullable Bytes value) {
     return write(Write.of(key, version, value));

@@ -4,6 +4,8 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.simulation.Violation.Check;
+import dev.rangefence.store.Write;
+import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,9 @@ final class SimDatabase {
 
   /** What each request and each answer takes beyond its usual time. */
   long extraNanos;
+
+  /** Why it refuses a write for what it holds, as a constraint or a full disk does. */
+  Function<Write, Optional<WriteResult.Reason>> objection = _ -> Optional.empty();
 
   private final List<DatabaseCopy> copies = new ArrayList<>();
   private final Map<Key, NavigableSet<Version>> told = new LinkedHashMap<>();

@@ -30,6 +30,7 @@ import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop loop)
     implements RestorableStore {
   private static final int WRITE_SLOTS = 2;
+  private static final Optional<WriteResult.Reason> FORBIDDEN =
+      Optional.of(WriteResult.Reason.REJECTED);
   private static final Sighting UNREACHABLE = new Sighting.Unreachable("it does not answer");
 
   /**
@@ -88,6 +91,20 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
         copy -> copy.write(write, anySlot()),
         new WriteResult.Refused(WriteResult.Reason.UNAVAILABLE),
         new WriteResult.Doubtful());
+  }
+
+  /** Constraints see every write. Only the one that is kept needs room, as on a storage node. */
+  @Override
+  public CompletableFuture<WriteResult> writeInTurn(List<Write> writes, long withinNanos) {
+    Optional<WriteResult.Reason> objection =
+        forbidsAny(writes) ? FORBIDDEN : database.objection.apply(writes.getLast());
+    return objection.isPresent()
+        ? roundTrip(() -> new WriteResult.Refused(objection.get()))
+        : write(writes.getLast());
+  }
+
+  private boolean forbidsAny(List<Write> writes) {
+    return writes.stream().map(database.objection).anyMatch(FORBIDDEN::equals);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.store.Stamp;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.history.RestorableStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -223,24 +224,55 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   }
 
   private void commit() {
-    List<Commit.Member> members = new ArrayList<>(1);
-    for (ClaimedWrite next = this; next != null; next = next.follower()) {
-      Version version = shard.ownership().nextVersion(tenure, write.position());
-      if (version == null) {
-        break;
-      }
-      if (!members.isEmpty()) {
+    List<Commit.Member> members = members();
+    if (members.isEmpty()) {
+      hold();
+      return;
+    }
+    for (Commit.Member member : members) {
+      ClaimedWrite next = member.write();
+      if (!next.equals(this)) {
         next.claim.join();
       }
       next.leaveUnsent();
       next.write.goToStorage();
-      members.add(new Commit.Member(next, version));
     }
-    if (members.isEmpty()) {
-      hold();
-    } else {
-      new Commit(shard, tenure, members).start();
+    new Commit(shard, tenure, members).start();
+  }
+
+  /** This write, and the followers of which storage's one answer will be just as true. */
+  private List<Commit.Member> members() {
+    List<Commit.Member> members = new ArrayList<>(1);
+    int most = Integer.MAX_VALUE;
+    long bytes = 0;
+    for (ClaimedWrite next = this; next != null; next = next.follower()) {
+      List<Change> changes = next.write.transaction().changes();
+      most = Math.min(most, next.write.largestCommit());
+      for (Change change : changes) {
+        bytes += change.bytes();
+      }
+      int count = members.size() + 1;
+      if (count > 1 && (count > most || !shard.store().takesInTurn(count, bytes))) {
+        break;
+      }
+      Version version = shard.ownership().nextVersion(tenure, write.position());
+      if (version == null
+          || (count > 1 && !version.token().equals(members.getFirst().sent().version().token()))) {
+        break;
+      }
+      members.add(new Commit.Member(next, new Write(version, changes)));
     }
+    while (hidesAPut(members)) {
+      members.removeLast();
+    }
+    return members;
+  }
+
+  /** A full disk takes a delete, though it would have refused a put before it. */
+  private static boolean hidesAPut(List<Commit.Member> members) {
+    return members.size() > 1
+        && members.getLast().onlyDeletes()
+        && !members.stream().allMatch(Commit.Member::onlyDeletes);
   }
 
   /** Whether an unchecked write of the same keys waits behind this one, with time to spare. */

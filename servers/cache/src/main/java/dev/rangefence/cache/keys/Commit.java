@@ -4,7 +4,6 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -35,12 +34,18 @@ import org.jspecify.annotations.Nullable;
  * nothing        resend                      resend
  * </pre>
  *
- * Resending the same version is safe, because storage applies it at most once (G5, C6).
+ * Resending the same version is safe, because storage applies it at most once (G5, C6). A refusal
+ * that may be due to one member is not passed on: the members go again, in commits of half the
+ * size.
  */
 final class Commit {
 
-  /** A write and the version that it was given. */
-  record Member(ClaimedWrite write, Version version) {}
+  /** A write, and its changes under the version that it was given. */
+  record Member(ClaimedWrite write, Write sent) {
+    boolean onlyDeletes() {
+      return sent.onlyDeletes();
+    }
+  }
 
   /** What storage holds of a commit that has ended. */
   enum Outcome {
@@ -65,11 +70,10 @@ final class Commit {
   private boolean doubted;
 
   Commit(Shard shard, Tenure tenure, List<Member> members) {
-    Member last = members.getLast();
     this.shard = shard;
     this.tenure = tenure;
     this.members = members;
-    this.write = new Write(last.version(), last.write().pending().transaction().changes());
+    this.write = members.getLast().sent();
   }
 
   void start() {
@@ -91,13 +95,11 @@ final class Commit {
 
   private void attempt() {
     long sentNanos = shard.loop().clock().nanos();
-    long hurryNanos = members.getFirst().write().pending().hurryNanos();
+    long hurryNanos = doubted ? 0 : members.getFirst().write().pending().hurryNanos();
     WriteWindow window = shard.writeWindowAt(write.position());
     WriteWindow.Sent sent = window.send(write.cost(), sentNanos);
     Futures.whenDone(
-        doubted || hurryNanos == 0
-            ? shard.store().write(write)
-            : shard.store().writeSoon(write, hurryNanos),
+        shard.store().writeInTurn(members.stream().map(Member::sent).toList(), hurryNanos),
         shard.loop(),
         (result, _) -> {
           long tookNanos = shard.delay().netNanos(sentNanos, shard.loop().clock().nanos());
@@ -125,7 +127,7 @@ final class Commit {
 
   private void applied() {
     for (Member member : members) {
-      member.write().pending().reply(member.write().committedAs(member.version()));
+      member.write().pending().reply(member.write().committedAs(member.sent().version()));
     }
     end(Outcome.APPLIED);
   }
@@ -161,8 +163,33 @@ final class Commit {
           case DISK_FULL -> Refusal.STORAGE_FULL;
           case REJECTED -> Refusal.STORAGE_ERROR;
         };
-    members.forEach(member -> shard.writes().refuse(member.write().pending(), why, cause));
+    List<PendingWrite> again = new ArrayList<>();
+    for (Member member : members) {
+      if (mayBeAnothersFault(member, reason)) {
+        again.add(member.write().pending());
+      } else {
+        shard.writes().refuse(member.write().pending(), why, cause);
+      }
+    }
     end(Outcome.NOT_APPLIED);
+    for (PendingWrite pending : again) {
+      pending.limitCommitTo(members.size() / 2);
+      shard.writes().route(pending);
+    }
+  }
+
+  private boolean mayBeAnothersFault(Member member, WriteResult.Reason reason) {
+    return members.size() > 1
+        && switch (reason) {
+          case REJECTED -> true;
+          case DISK_FULL -> member.onlyDeletes() && !write.onlyDeletes();
+          case OVERLOADED -> isInAHurry(members.getFirst()) && !isInAHurry(member);
+          case UNAVAILABLE, NOT_INSTALLED -> false;
+        };
+  }
+
+  private static boolean isInAHurry(Member member) {
+    return member.write().pending().hurryNanos() > 0;
   }
 
   private void doubtful() {

@@ -37,6 +37,7 @@ final class PendingWrite {
   private @Nullable Runnable withdraw;
 
   private boolean replied;
+  private int largestCommit = Integer.MAX_VALUE;
 
   PendingWrite(
       Request.Write request,
@@ -126,6 +127,15 @@ final class PendingWrite {
   /** Notes how to take the write out of the place where it now waits, if its time runs out. */
   void waitAt(Runnable withdraw) {
     this.withdraw = withdraw;
+  }
+
+  /** How many writes its commit may stand for, itself included (C5). */
+  int largestCommit() {
+    return largestCommit;
+  }
+
+  void limitCommitTo(int writes) {
+    largestCommit = writes;
   }
 
   void goToStorage() {
