@@ -11,9 +11,11 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Checks that a database can keep the promises, and creates or migrates the schema. */
 final class Schema {
@@ -44,8 +46,8 @@ final class Schema {
   private static final Map<Integer, Integer> OLDEST_WITH_STANDBY =
       Map.of(14, 18, 15, 13, 16, 9, 17, 5);
 
-  /** Any fixed number: it makes nodes that start together create or migrate the tables once. */
-  private static final long CREATION_LOCK = 0x52464e43_00000000L;
+  /** The errors of a node that was not the first to create the schema. */
+  private static final Set<String> TAKEN = Set.of("23505", "42P06");
 
   private Schema() {}
 
@@ -97,6 +99,7 @@ final class Schema {
     inOneTransaction(
         connection,
         () -> {
+          awaitTurn(connection);
           // A restore that has begun since the look must not be counted halfway.
           execute(connection, "lock rangefence.objects, rangefence.slots in row exclusive mode");
           checkTables(connection, cluster);
@@ -110,7 +113,7 @@ final class Schema {
     void run() throws SQLException;
   }
 
-  /** One node at a time. An index on a large table, or a count of it, takes its time. */
+  /** An index on a large table, or a count of it, takes its time. */
   private static void inOneTransaction(Connection connection, Work work) throws SQLException {
     int patience = connection.getNetworkTimeout();
     connection.setNetworkTimeout(Runnable::run, 0);
@@ -123,7 +126,6 @@ final class Schema {
         set local idle_in_transaction_session_timeout = '10s';
         select set_config(name, '0', true) from pg_settings where name = 'transaction_timeout'
         """);
-    first(connection, "select pg_advisory_xact_lock(" + CREATION_LOCK + ")");
     work.run();
     connection.commit();
     connection.setAutoCommit(true);
@@ -132,14 +134,12 @@ final class Schema {
 
   private static void migrate(
       Connection connection, String cluster, ClusterId id, boolean mayCreate) throws SQLException {
-    int routines = routinesIn(connection);
-    if (routines == 0) {
+    if (!exists(connection)) {
       require(mayCreate, INCOMPLETE);
-      execute(connection, "create schema rangefence");
-      execute(connection, script("bypass.sql"));
-      execute(connection, script("tables.sql"));
-      update(connection, "insert into rangefence.meta values (2, ?, 0, ?)", cluster, id);
+      create(connection, cluster, id);
     }
+    awaitTurn(connection);
+    int routines = routinesIn(connection);
     int format = checkTables(connection, cluster);
     refuseOldDumpInDoubt(connection);
     if (format == 1) {
@@ -155,11 +155,38 @@ final class Schema {
       checkWith(connection, "witnesses.sql");
     }
     if (unwitnessed || routines < ROUTINES) {
+      // Each call that changes anything locks this first, so none runs on across the change.
+      execute(connection, "lock rangefence.guards in share mode");
       for (String name : ROUTINE_SCRIPTS) {
         execute(connection, script(name));
       }
       execute(connection, "comment on schema rangefence is 'routines " + ROUTINES + "'");
     }
+  }
+
+  /** Of nodes that start together, the others wait here until the first has committed. */
+  private static void create(Connection connection, String cluster, ClusterId id)
+      throws SQLException {
+    Savepoint before = connection.setSavepoint();
+    try {
+      execute(connection, "create schema rangefence");
+    } catch (SQLException e) {
+      connection.rollback(before);
+      if (TAKEN.contains(e.getSQLState()) && exists(connection)) {
+        return;
+      }
+      throw e;
+    } finally {
+      connection.releaseSavepoint(before);
+    }
+    execute(connection, script("bypass.sql"));
+    execute(connection, script("tables.sql"));
+    update(connection, "insert into rangefence.meta values (2, ?, 0, ?)", cluster, id);
+  }
+
+  /** One node at a time. The lock needs a right on the table, and holds up no read or write. */
+  private static void awaitTurn(Connection connection) throws SQLException {
+    execute(connection, "lock rangefence.meta in share update exclusive mode");
   }
 
   /** Tables with today's routines and no numbers are those whose operator has deleted them. */

@@ -1,8 +1,8 @@
 -- Installs, writes, and the sweeping of tombstones (G2 to G6, G10).
 --
--- One advisory lock orders writes against installs: writes share it, an install has it alone.
--- PostgreSQL grants it in order of arrival, so a stream of writes cannot starve an install.
--- Each procedure commits by itself, so that a client that stalls mid-call never holds the lock.
+-- The slots order writes against installs: a write holds one before it reads a guard, and an install
+-- holds them all. They are rows, which only a user with rights on the table can lock.
+-- Each procedure commits by itself, so that a client that stalls mid-call never holds a lock.
 --
 -- A pooler may run each call in a session that other programs share, so no routine relies on a
 -- setting of the session, or leaves one behind. That is why each procedure starts with a commit:
@@ -44,8 +44,13 @@ begin
   perform set_config('rangefence.guarded', 'yes', true);
 end $$;
 
-create or replace function rangefence.lock_id() returns bigint language sql immutable
-  return x'52464e4300000001'::bigint;
+-- The procedures of 0.4.0 took other locks, which they named by this. One that was already running when
+-- it was replaced would not be ordered against today's, so it ends here. See Schema.migrate.
+create or replace function rangefence.lock_id() returns bigint language plpgsql as $$
+begin
+  raise exception 'the routines of schema rangefence have just been replaced'
+    using errcode = 'serialization_failure';
+end $$;
 
 -- The last step before a commit. An error that reaches the caller without this message ahead of it
 -- has certainly rolled everything back. No setting keeps a message of this level from the client.
@@ -274,7 +279,7 @@ language plpgsql as $$
 begin
   commit; set transaction isolation level read committed;
   perform rangefence.unlock();
-  perform pg_advisory_xact_lock(rangefence.lock_id());
+  perform rangefence.take_slot(1, 27, null);
   perform rangefence.require(instance, known);
   id := rangefence.take_slot(1, 27, 1);
   for i in 1 .. cardinality(lows) loop
@@ -294,9 +299,14 @@ language plpgsql as $$
 begin
   commit; set transaction isolation level read committed;
   perform rangefence.unlock();
-  perform pg_advisory_xact_lock_shared(rangefence.lock_id());
+  begin -- Waits at the turnstile of take_slot. Only an error gives a row's lock back.
+    perform from rangefence.slots where slot = 32 for update;
+    raise sqlstate 'RF003';
+  exception when sqlstate 'RF003' then
+  end;
   perform rangefence.require(instance, known);
   id := rangefence.take_slot(1, 27, 1);
+  perform rangefence.require(instance, '{}'); -- A life may have begun while it waited.
   begin
     set local lock_timeout = '200ms';
     outcomes := rangefence.write_all(positions, versions, sizes, keys, vals, id, false);
@@ -339,7 +349,7 @@ create or replace procedure rangefence.drop_guards() language plpgsql as $$
 begin
   commit; set transaction isolation level read committed;
   perform rangefence.unlock();
-  perform pg_advisory_xact_lock(rangefence.lock_id());
+  perform rangefence.take_slot(1, 27, null);
   delete from rangefence.guards;
   commit;
 end $$;

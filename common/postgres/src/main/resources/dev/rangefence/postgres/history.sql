@@ -1,6 +1,7 @@
 -- Which database this is, how far it has come, and what its standby has (H1 to H5).
 -- A node replaces older routines when it starts, while others still call them: so keep each
--- signature, and raise Schema.ROUTINES with every change to any of these scripts.
+-- signature, and raise Schema.ROUTINES with every change to any of these scripts. Add and drop no object
+-- either, or pg_restore --clean of an earlier release's dump would fail.
 
 create or replace function rangefence.fingerprint(text) returns bigint language sql stable
   return ('x' || left(encode(sha256(convert_to($1, 'UTF8')), 'hex'), 16))::bit(64)::bigint;
@@ -90,17 +91,32 @@ end $$;
 -- step, and returns the commit's id. A commit that waits for an absent standby outlives its caller,
 -- so the slots also bound how many sessions can be stuck. Slot 0 is for admissions, 1 to 27 are for
 -- writes and installs, 28 to 31 for commits that only wait for the standby, and the rest count rows.
+--
+-- With no step it holds all n, and counts nothing. It first closes slot 32, a turnstile that each write
+-- passes, so that a stream of writes cannot starve it.
 create or replace function rangefence.take_slot(lowest int, n int, step int) returns bigint
 language plpgsql set enable_seqscan = off set enable_sort = off as $$
 declare
   s int := lowest;
   id bigint;
 begin
-  while not pg_try_advisory_xact_lock(rangefence.lock_id() + 1 + s) loop
+  if step is null then
+    perform from rangefence.slots where slot = 32 for update;
+    for each_slot in lowest .. lowest + n - 1 loop
+      perform from rangefence.slots where slot = each_slot order by commits desc limit 1 for update;
+    end loop;
+    return null;
+  end if;
+  loop
+    perform from rangefence.slots
+      where slot = s
+        and commits = (select commits from rangefence.slots where slot = s order by commits desc limit 1)
+      for update skip locked;
+    exit when found;
     s := s + 1;
     if s = lowest + n then
       s := lowest + pg_backend_pid() % n;
-      perform pg_advisory_xact_lock(rangefence.lock_id() + 1 + s);
+      perform from rangefence.slots where slot = s order by commits desc limit 1 for update;
       exit;
     end if;
   end loop;
@@ -194,7 +210,7 @@ declare
 begin
   commit; set transaction isolation level read committed, read write;
   perform rangefence.unlock();
-  perform pg_advisory_xact_lock(rangefence.lock_id());
+  perform rangefence.take_slot(1, 27, null);
   perform rangefence.require(instance, '{}');
   select awaited_origin into strict awaited from rangefence.meta;
   perform rangefence.record_admission(floor);
