@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLState;
 
 /**
  * The threads that read fronted tables. They are all the load that one server's misses can put on
@@ -30,6 +31,9 @@ final class Readers implements AutoCloseable {
   private static final int THREADS = 4;
   private static final int MAX_WAITING = 8192;
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final String TABLE_CHANGED = PSQLState.SERIALIZATION_FAILURE.getState();
+  private static final int MAX_ATTEMPTS = 3;
 
   /** Each takes a place in the database's table of locks. */
   private static final int KEYS_PER_PROBE = 32;
@@ -126,7 +130,7 @@ final class Readers implements AutoCloseable {
           session.close();
         }
         try {
-          deliver(batch, query(session, batch));
+          deliver(batch, queryBetweenDdl(session, batch));
         } catch (SQLException e) {
           StoreUnavailable failure = FrontedDatabase.failure(session, e);
           batch.forEach(read -> read.result().completeExceptionally(failure));
@@ -134,6 +138,19 @@ final class Readers implements AutoCloseable {
       }
     } catch (InterruptedException closed) {
       // Nobody is left to wait for the rest.
+    }
+  }
+
+  /** The database voids a read during which one of its tables was changed (F6). */
+  private static List<Row> queryBetweenDdl(Session session, List<Read> batch) throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return query(session, batch);
+      } catch (SQLException e) {
+        if (attempt == MAX_ATTEMPTS || !TABLE_CHANGED.equals(e.getSQLState())) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -42,28 +42,6 @@ begin
       format('select %s, %s', key_expression(f, '($1)'), key_expression(f, '($2)'))));
 end $$;
 
--- A plan that is made under an older snapshot includes a partition that is being detached. Kept, it would
--- show those rows to later snapshots too. So a partitioned table's query is planned each time.
-create function define_reader(f fronted) returns void language plpgsql as $$
-begin
-  execute format('create or replace function rangefence_front.%I(text[]) returns text language plpgsql stable
-      set plan_cache_mode = %s as %L',
-    'rows_' || f.name,
-    (select case relkind when 'p' then 'force_custom_plan' else 'force_generic_plan' end
-      from pg_class where oid = table_of(f)::regclass),
-    format($body$
-      begin
-        return (select '[' || coalesce(string_agg(item, ',' order by item collate "C"), '') || ']'
-          from (select to_json(r.*)::text item from (select %s from %s t where %s
-            and (t.tableoid = %2$L::regclass or rangefence_front.is_part(t.tableoid, %2$L))) r) items);
-      end $body$,
-      (select string_agg(format('t.%I', part), ', ' order by n)
-        from unnest(f.value_columns) with ordinality u(part, n)),
-      table_of(f),
-      (select string_agg(format('t.%I = $1[%s]::%s', part, n, f.key_kinds[n]), ' and ')
-        from unnest(f.key_columns) with ordinality u(part, n))));
-end $$;
-
 -- Makes or mends the triggers. Its lock waits for the transactions that wrote without them.
 create function resume(wanted text) returns void language plpgsql set search_path from current as $$
 declare

@@ -36,18 +36,14 @@ begin
   end if;
 end $$;
 
--- A statement locks its tables before it takes its snapshot, or it could find a table empty that was
--- truncated and filled again. read() finds its tables too late for that, so this must come before it.
+-- A read starts again if DDL commits during it. So it first waits for DDL that is under way, and has later
+-- DDL wait, as a query does. Locks on all partitions could fill the database's table of locks.
 create function lock_tables(keys text[]) returns void language plpgsql set search_path from current as $$
 declare
   f fronted;
 begin
-  if pg_is_in_recovery() or current_setting('transaction_isolation') <> 'read committed'
-      or pg_current_xact_id_if_assigned() is not null then
-    raise 'a read needs the primary, and a fresh transaction at read committed';
-  end if;
   for f in select * from fronted where name in (select split_part(key, '/', 1) from unnest(keys) key) loop
-    execute format('lock table %s in access share mode', table_of(f));
+    execute format('lock table only %s in access share mode', table_of(f));
   end loop;
 end $$;
 
@@ -95,44 +91,125 @@ begin
   return parts;
 end $$;
 
--- Whether it belongs to the table under this snapshot. A query is planned by the latest catalog, and so
--- would show the rows of a partition that was attached after an earlier key had been read.
-create function is_part(part oid, root regclass) returns boolean
-language plpgsql stable set plan_cache_mode = force_generic_plan as $$
+-- Makes the function that gives the value of one key's parts, from the rows of these tables alone.
+-- A plan for every key would lock every partition's indexes.
+create function define_reader(f fronted) returns void language plpgsql as $$
 begin
-  while part <> root loop
-    part := (select min(inhparent) from pg_inherits where inhrelid = part);
-  end loop;
-  return part is not null;
+  execute format('create or replace function rangefence_front.%I(text[], oid[]) returns text language plpgsql stable
+      set plan_cache_mode = %s as %L',
+    'rows_' || f.name,
+    case (select relkind from pg_class where oid = to_regclass(table_of(f)))
+      when 'p' then 'force_custom_plan' else 'force_generic_plan' end,
+    format($body$
+      begin
+        return (select '[' || coalesce(string_agg(item, ',' order by item collate "C"), '') || ']'
+          from (select to_json(r.*)::text item
+            from (select %s from %s t where %s and array_position($2, t.tableoid) is not null) r) items);
+      end $body$,
+      (select string_agg(format('t.%I', part), ', ' order by n)
+        from unnest(f.value_columns) with ordinality u(part, n)),
+      table_of(f),
+      (select string_agg(format('t.%I = $1[%s]::%s', part, n, f.key_kinds[n]), ' and ')
+        from unnest(f.key_columns) with ordinality u(part, n))));
 end $$;
 
--- A row for each key, all of one snapshot. It stops after 16 MiB.
-create function read(keys text[], out value text, out refusal text) returns setof record
-language plpgsql stable set search_path from current set timezone = 'UTC' set datestyle = 'ISO'
-set intervalstyle = 'iso_8601' set extra_float_digits = 1 set bytea_output = 'hex' as $$
+-- What a name stands for under the caller's snapshot: the table, and then all whose rows a query of it shows.
+-- The stamp has the version of each row of the catalog that this rests on, so no change brings it back.
+create function layout(f fronted, out tables oid[], out stamp text, out problem text)
+language plpgsql stable set plan_cache_mode = force_generic_plan set enable_seqscan = off as $$
+begin
+  with recursive part(oid, link, is_child) as (
+    select c.oid, n.xmin::text, false from pg_class c join pg_namespace n on n.oid = c.relnamespace
+      where n.nspname = f.schema_name and c.relname = f.table_name
+    union all
+    select i.inhrelid, i.xmin::text, true from part join pg_inherits i on i.inhparent = part.oid
+      where not i.inhdetachpending)
+  select array_agg(part.oid order by is_child), string_agg(concat_ws(' ', part.oid, link, c.made), ' ' order by part),
+      min(format('%s is not an ordinary table', part.oid::regclass)) filter (where c.relkind not in ('r', 'p'))
+    into tables, stamp, problem
+    from part, lateral (select xmin made, relkind from pg_class where oid = part.oid offset 0) c;
+  -- The query would take t.count for count(t) once that column is gone, and would cast a key to its new type.
+  select concat_ws(' ', f, stamp, string_agg(a.xmin::text, ' ' order by n)),
+      coalesce(problem, min(case
+        when tables is null then format('table %s does not exist', table_of(f))
+        when a.attname is null then format('column %I does not exist', wanted)
+        when n <= cardinality(f.key_kinds) and kind_of(a.atttypid, a.attcollation) is distinct from f.key_kinds[n]
+          then format('key column %I now has type %s', wanted, a.atttypid::regtype) end))
+    into stamp, problem
+    from unnest(f.key_columns || f.value_columns) with ordinality u(wanted, n)
+    left join pg_attribute a on a.attrelid = tables[1] and a.attname = wanted;
+end $$;
+
+-- What read() returns, all under the caller's snapshot, with the stamp of each name's layout.
+create function read_once(keys text[], out texts text[], out refusals text[], out stamps jsonb)
+language plpgsql stable set search_path from current as $$
 declare
   f fronted;
-  key text;
+  asked record;
+  seen record;
+  pair text[];
+  place int;
   parts text[];
+  value text;
   room bigint := 16777216;
 begin
-  foreach key in array keys loop
-    if f.name is distinct from split_part(key, '/', 1) then f := named(split_part(key, '/', 1)); end if;
-    parts := parts_of(key, f.key_kinds);
-    value := null;
-    refusal := null;
-    if parts is null then
-      refusal := format('the key must be sql/%s/%s (%s), with no leading zeros and a uuid in small letters',
-        f.name, array_to_string(f.key_columns, '/'), array_to_string(f.key_kinds, ', '));
-    else
-      execute format('select %I($1)', 'rows_' || f.name) into value using parts;
-      if octet_length(value) > 16777216 then
-        value := null;
-        refusal := 'the rows of the key are larger than 16 MiB';
-      end if;
+  texts := array_fill(null::text, array[cardinality(keys)]);
+  refusals := texts;
+  stamps := '{}';
+  for asked in select split_part(key, '/', 1) as name, array_agg(array[n::text, key] order by n) places
+      from unnest(keys) with ordinality u(key, n) group by 1 order by 1 loop
+    f := named(asked.name);
+    seen := layout(f);
+    if seen.problem is not null then raise '%', seen.problem; end if;
+    stamps[f.name] := to_jsonb(seen.stamp);
+    -- A query is planned by the session's cache of the catalog, which hears of a commit after snapshots show
+    -- it. Whoever attached a partition holds its lock until then, and pg_relation_size waits for that lock.
+    -- A schema is renamed with no lock.
+    perform pg_relation_size(part, 'init') from unnest(seen.tables) part;
+    if to_regclass(table_of(f)) is distinct from seen.tables[1] then
+      raise serialization_failure using message = format('%s changed during the read', table_of(f));
     end if;
-    room := room - coalesce(octet_length(value), 0);
-    exit when room < 0;
-    return next;
+    foreach pair slice 1 in array asked.places loop
+      place := pair[1];
+      parts := parts_of(pair[2], f.key_kinds);
+      if parts is null then
+        refusals[place] := format('the key must be sql/%s/%s (%s), with no leading zeros and a uuid in small letters',
+          f.name, array_to_string(f.key_columns, '/'), array_to_string(f.key_kinds, ', '));
+        continue;
+      end if;
+      execute format('select %I($1, $2)', 'rows_' || f.name) into value using parts, seen.tables;
+      if octet_length(value) > 16777216 then
+        refusals[place] := 'the rows of the key are larger than 16 MiB';
+        continue;
+      end if;
+      room := room - octet_length(value);
+      if room < 0 then return; end if;
+      texts[place] := value;
+    end loop;
   end loop;
+end $$;
+
+-- A row for each key, all of one snapshot. Past 16 MiB it leaves rows out: of one table's keys, the last.
+--
+-- Rows follow the snapshot, but names, partitions and files follow the latest catalog. So the rows count
+-- only if a later snapshot shows the same layouts.
+create function read(keys text[], out value text, out refusal text) returns setof record
+language plpgsql set search_path from current set row_security = off set gin_fuzzy_search_limit = 0 set jit = off
+set timezone = 'UTC' set datestyle = 'ISO' set intervalstyle = 'iso_8601' set extra_float_digits = 1
+set bytea_output = 'hex' as $$
+declare
+  once record;
+  changed text;
+begin
+  if pg_is_in_recovery() or current_setting('transaction_isolation') <> 'read committed'
+      or pg_current_xact_id_if_assigned() is not null then
+    raise 'a read needs the primary, and a fresh transaction at read committed';
+  end if;
+  once := read_once(keys);
+  changed := (select min(table_of(named(s.name))) from jsonb_each_text(once.stamps) s(name, stamp)
+    where (layout(named(s.name))).stamp <> s.stamp);
+  if changed is not null then
+    raise serialization_failure using message = format('%s changed during the read', changed);
+  end if;
+  return query select * from unnest(once.texts, once.refusals) u where not u is null;
 end $$;

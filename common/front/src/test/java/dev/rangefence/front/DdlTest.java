@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.postgres.Primary;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,35 +50,6 @@ final class DdlTest extends Stage {
     } else {
       assertThat(standing().problems().get("acl")).contains(problem);
     }
-  }
-
-  @Test
-  void aPartitionThatIsAttachedBetweenTwoKeysOfAReadIsInNeither() throws Exception {
-    owner.run(
-        """
-        create table t(id int, side int) partition by list (side);
-        create table early partition of t for values in (0);
-        insert into t values (1, 0), (2, 0);
-        create table late as select id, 1 side from t
-        """);
-    admin.add("t", "t", List.of("id"), List.of("side"));
-    rewrite(
-        "read",
-        "parts := parts_of",
-        "perform pg_advisory_xact_lock(7) where key = 'acl/1'; parts := parts_of");
-    superuser.run("select pg_advisory_lock(7)");
-    Session reader = login("owner");
-    String sql = "create temp table seen as select * from rangefence_front.read('{t/1,acl/1,t/2}')";
-    CompletableFuture<Void> read = begin(reader, sql);
-    await("exists (select from pg_locks where not granted and objid = 7)");
-
-    owner.run("alter table t attach partition late for values in (1)");
-    superuser.run("select pg_advisory_unlock(7)");
-    read.join();
-
-    assertThat(reader.text("select string_agg(value, '') from seen where value ~ 'side'"))
-        .contains("[{\"side\":0}][{\"side\":0}]");
-    assertThat(read("t/2")).isEqualTo("[{\"side\":0},{\"side\":1}]");
   }
 
   @Test
@@ -173,25 +143,6 @@ final class DdlTest extends Stage {
     detach.join();
     reopen();
     assertThat(standing().kept()).contains("parts");
-  }
-
-  @Test
-  void aPlanFromAnOlderSnapshotShowsNoPartitionThatIsBeingDetached() throws Exception {
-    frontPartitions();
-    String read = "select value from rangefence_front.read('{parts/1}')";
-    Session blocker = login("owner");
-    blocker.run("begin; select from parts");
-    Session server = keep(new Session(Primary.at(url("owner"), false)));
-    server.run("begin isolation level repeatable read; select 1"); // As a statement that is slow.
-    CompletableFuture<Void> detach =
-        begin(owner, "alter table parts detach partition one concurrently");
-    await("exists (select from pg_inherits where inhdetachpending)");
-    assertThat(server.text(read)).contains("[{\"id\":1}]");
-    server.run("commit");
-
-    assertThat(server.text(read)).contains("[]");
-    blocker.run("commit");
-    detach.join();
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** How connections to the database are made. */
 final class Connections {
@@ -23,7 +24,7 @@ final class Connections {
   private static final int INSPECTOR_SECONDS = 3;
   private static final Pattern LOGIN_BEFORE_HOST = Pattern.compile("jdbc:postgresql://[^/]*@");
 
-  /** How soon a fail-over is noticed, which host is used and what is logged depend on these. */
+  /** Fail-overs, the choice of host, transactions and what is logged depend on these. */
   private static final List<String> OVERRIDDEN =
       List.of(
           "connectTimeout",
@@ -32,6 +33,7 @@ final class Connections {
           "targetServerType",
           "loadBalanceHosts",
           "prepareThreshold",
+          "preferQueryMode",
           "logServerErrorDetail");
 
   private Connections() {}
@@ -56,6 +58,7 @@ final class Connections {
     source.setTcpKeepAlive(true);
     source.setTargetServerType("any");
     source.setPrepareThreshold(0);
+    source.setPreferQueryMode(PreferQueryMode.EXTENDED); // Others commit at each semicolon.
     source.setLogServerErrorDetail(false); // Details may quote values.
     return source;
   }

@@ -13,7 +13,7 @@ public enum Sabotage {
   WAIT("no-relay", "tell", "acknowledged := not", "acknowledged := true or"),
 
   /** The keys that are read together each get a snapshot of their own (F6). */
-  TOGETHER("pause", "read", "STABLE", "VOLATILE");
+  TOGETHER("pause", "read_once", "STABLE", "VOLATILE");
 
   private final String episode;
   private final String function;
