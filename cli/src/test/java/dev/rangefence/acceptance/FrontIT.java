@@ -17,6 +17,7 @@ import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +62,37 @@ class FrontIT {
       cli.ok("front", "remove", "t");
       assertThat(cli.ok("front", "status").out()).contains("no table is fronted");
       cli.run("get", "sql/t/7").fails(Exit.REFUSED, "no table is fronted");
+    }
+  }
+
+  @Test
+  void anAddThatSaysItWasRefusedHasChangedNothing() throws Exception {
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    ClusterSpec spec =
+        ClusterSpec.defaults().withTls().withCount(Role.GATEWAY, 0).withCount(Role.CACHE, 1);
+    try (ApplicationDatabase database =
+            new ApplicationDatabase(
+                "synchronous_standby_names=absent", "synchronous_commit=local");
+        LocalCluster cluster = LocalCluster.temporary(spec)) {
+      Cli cli = Cli.on(cluster).with("RANGEFENCE_FRONT", database.url());
+      database.psql("create table t(id int)");
+      Object[] add = {"front", "add", "t", "--table", "t", "--by", "id"};
+      for (String right : List.of("write", "admin")) {
+        cli.ok("user", "add", "may-" + right, "--rights", "read," + right);
+        Cli user =
+            cli.with("RANGEFENCE_CREDENTIALS", cluster.keyring().ofUser("may-" + right).path());
+        String why = right.equals("write") ? "admin right" : "refused: ";
+        // Nodes take a moment to hear of a user.
+        Eventually.passes(() -> user.run(add).fails(Exit.REFUSED, why));
+        assertThat(cli.ok("front", "status").out()).contains("no table is fronted");
+        cli.run("get", Fronted.MARK).exits(Exit.NO);
+        assertThat(cluster.admin().fronts().join()).isFalse();
+      }
+
+      // This commit waits for the standby until the command gives up, and is not undone by that.
+      cli.with("RANGEFENCE_FRONT", database.url() + "&options=-c%20synchronous_commit=on")
+          .run(add)
+          .fails(Exit.UNKNOWN, "front status");
     }
   }
 

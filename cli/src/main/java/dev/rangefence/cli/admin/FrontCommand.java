@@ -10,8 +10,10 @@ import dev.rangefence.launcher.Output;
 import dev.rangefence.launcher.StoreAddress;
 import dev.rangefence.postgres.UnfitDatabaseException;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ import picocli.CommandLine.Parameters;
 public final class FrontCommand {
   /** A comma that is not between double quotes. */
   private static final String COMMA = ",(?=(?:[^\"]*\"[^\"]*\")*[^\"]*\\z)";
+
+  /** The states of a connection that ended in a statement, which may have been the commit. */
+  private static final Set<String> LOST = Set.of("08006", "57P01", "57P02");
 
   /** The database that a subcommand is about. */
   static final class Database {
@@ -46,7 +51,18 @@ public final class FrontCommand {
 
     void change(Consumer<FrontAdmin> change) {
       ask(admin -> {
-        change.accept(admin);
+        try {
+          change.accept(admin);
+        } catch (FrontAdmin.Refused e) {
+          if (e.getCause() instanceof SQLException cause
+              && LOST.contains(String.valueOf(cause.getSQLState()))) {
+            throw new CommandFailure(
+                Exit.UNKNOWN,
+                "outcome unknown, so look at 'rangefence front status': " + e.getMessage(),
+                e);
+          }
+          throw e;
+        }
         return admin;
       });
     }

@@ -3,15 +3,21 @@ package dev.rangefence.cli.admin;
 import dev.rangefence.cli.common.ClosedCluster;
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.cli.data.Scan;
+import dev.rangefence.client.Batch;
+import dev.rangefence.client.BatchOutcome;
+import dev.rangefence.client.Condition;
 import dev.rangefence.client.Page;
+import dev.rangefence.client.ReadException;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a cluster's keys under {@code sql/} to fronted tables, unless it stores one (F10). */
@@ -27,18 +33,44 @@ final class Reservation {
     if (first) {
       check(target);
     }
+    requireRights(target);
     change.run();
-    target
-        .client(PAGE_TIMEOUT)
-        .putAsync(Fronted.MARK, Bytes.utf8("keys under sql/ are fronted"))
-        .join();
-    admin.reserveFronted().join();
-    Key late = first ? storedKey(target) : null;
+    Key late;
+    try {
+      target
+          .client(PAGE_TIMEOUT)
+          .putAsync(Fronted.MARK, Bytes.utf8("keys under sql/ are fronted"))
+          .join();
+      admin.reserveFronted().join();
+      late = first ? storedKey(target) : null;
+    } catch (CompletionException | ReadException | CommandFailure e) {
+      throw new CommandFailure(
+          Exit.UNKNOWN,
+          "the database fronts the table, but the cluster may not, so run 'rangefence front"
+              + " resume': "
+              + Causes.unwrap(e).getMessage(),
+          e);
+    }
     if (late != null) {
       throw new CommandFailure(
           Exit.NO,
           "the table is fronted, but '%s' was stored meanwhile, and only 'export' shows it now"
               .formatted(late));
+    }
+  }
+
+  /**
+   * Each request needs a right that the reservation does. They only skip a token, and check a key.
+   */
+  private static void requireRights(Target target) {
+    target.admin().takeFloor().join();
+    BatchOutcome checked =
+        target
+            .client(PAGE_TIMEOUT)
+            .write(new Batch().check(Fronted.MARK, Condition.ifPresent()))
+            .join();
+    if (checked instanceof BatchOutcome.Refused refused) {
+      throw new CommandFailure(Exit.REFUSED, "refused: " + refused.detail());
     }
   }
 
