@@ -206,10 +206,20 @@ public sealed interface Request extends CacheMessage {
 
   /**
    * Gets a {@link Reply.Page} with a row for each of these fronted keys, all of one instant (F6).
-   * Any server answers. A client sends it only after answers with the versions of fronted keys.
+   * Any server answers. A client sends it only after answers with the versions of fronted keys. The
+   * rows are in the keys' order, and their own keys mean nothing.
    */
   @Tag(50)
-  record ReadTogether(@AtMost(Fronted.MAX_KEYS_TOGETHER) List<Key> keys) implements Request {}
+  record ReadTogether(@AtMost(ReadTogether.MAX_KEYS) List<Key> keys) implements Request {
+    public static final int MAX_KEYS = 8192;
+  }
+
+  /**
+   * A {@link ReadTogether} of more keys. A server of 0.4.0 refuses this, where it would close the
+   * link for a longer one of those.
+   */
+  @Tag(51)
+  record ReadManyTogether(@AtMost(Fronted.MAX_KEYS_TOGETHER) List<Key> keys) implements Request {}
 
   /** Gets {@link CacheStats}. */
   @Tag(6)

@@ -19,7 +19,7 @@ public final class Fronted {
   public static final Key MARK = Key.of("rangefence-fronts-sql-5f0c1b7e");
 
   /** As many as one snapshot may have. */
-  public static final int MAX_KEYS_TOGETHER = 8192;
+  public static final int MAX_KEYS_TOGETHER = 131_072;
 
   private static final int RANDOM_BITS = 58;
   private static final long KEPT = 0b11100;

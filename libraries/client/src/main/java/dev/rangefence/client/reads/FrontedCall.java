@@ -1,5 +1,6 @@
 package dev.rangefence.client.reads;
 
+import dev.rangefence.client.Reason;
 import dev.rangefence.client.links.Call;
 import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Failure;
@@ -7,6 +8,7 @@ import dev.rangefence.client.reads.Reads.Want;
 import dev.rangefence.client.routing.Router;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Fronted;
+import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrontedCall extends Call {
   private static final int FIRST_ROUND_FOR_KEPT_ANSWERS = 3;
+  private static final Failure NAMES_TOO_LONG =
+      new Failure(Reason.TOO_LARGE, "the fronted keys of one read are longer than 16 MiB in all");
 
   private final Reads reads;
   private final Query<?> query;
@@ -61,7 +65,7 @@ final class FrontedCall extends Call {
       slots.clear();
     } else {
       FrontedCall call = new FrontedCall(reads, query, slots, server);
-      reads.loop().execute(() -> server.start(call)); // The round has yet to open its slots.
+      reads.loop().execute(call::start); // The round has yet to open its slots.
     }
     return slots;
   }
@@ -71,9 +75,19 @@ final class FrontedCall extends Call {
     return owner != null && owner.problem() == null ? owner : router.backup(key);
   }
 
+  private void start() {
+    if (keys.stream().mapToLong(Key::length).sum() <= Limits.MAX_VALUE_BYTES) {
+      connection.start(this);
+    } else {
+      query.fail(NAMES_TOO_LONG);
+    }
+  }
+
   @Override
   public Request send() {
-    return new Request.ReadTogether(keys);
+    return keys.size() <= Request.ReadTogether.MAX_KEYS
+        ? new Request.ReadTogether(keys)
+        : new Request.ReadManyTogether(keys);
   }
 
   @Override

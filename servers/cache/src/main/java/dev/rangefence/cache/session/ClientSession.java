@@ -132,7 +132,8 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.ReadWithPages mixed ->
           new ReadCall(this, call, mixed.read(), new AskedPages(mixed)).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
-      case Request.ReadTogether read -> new TogetherCall(this, call, read).start();
+      case Request.ReadTogether read -> new TogetherCall(this, call, read).start(read.keys());
+      case Request.ReadManyTogether read -> new TogetherCall(this, call, read).start(read.keys());
       case Request.Write write ->
           shards.write(
               write,

@@ -156,6 +156,7 @@ final class Permission {
       case Request.Read _,
           Request.ReadWithPages _,
           Request.ReadTogether _,
+          Request.ReadManyTogether _,
           Request.ListKeys _,
           Request.Scan _,
           Request.Write _ ->
@@ -175,6 +176,7 @@ final class Permission {
           mayRead();
       case Request.ListKeys list -> mayRead(list.page().prefix().asKey());
       case Request.ReadTogether read -> read.keys().stream().allMatch(this::mayRead);
+      case Request.ReadManyTogether read -> read.keys().stream().allMatch(this::mayRead);
       case Request.Scan _, Request.PauseWithin _ -> mayReadEveryKey();
       case Request.Write write -> link.peer().may(Right.WRITE) && covers(write.transaction());
       case Request.Reserve _, Request.Relay _ -> link.peer().may(Right.WRITE);

@@ -14,23 +14,24 @@ import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Reads fronted keys in one statement, and keeps nothing (F6). On its link's loop. */
 final class TogetherCall {
+  /** The real keys and their values might not fit in one frame. */
+  private static final Key ANY_KEY = Key.of(Fronted.PREFIX);
+
   private final ClientSession session;
   private final long call;
-  private final Request.ReadTogether request;
+  private final Request request;
 
-  TogetherCall(ClientSession session, long call, Request.ReadTogether request) {
+  TogetherCall(ClientSession session, long call, Request request) {
     this.session = session;
     this.call = call;
     this.request = request;
   }
 
-  void start() {
+  void start(List<Key> keys) {
     Fronting fronting = session.shared().fronting();
-    List<Key> keys = request.keys();
     if (keys.isEmpty() || !keys.stream().allMatch(fronting::covers)) {
       session.refuse(call, Refusal.UNSUPPORTED);
       return;
@@ -67,9 +68,7 @@ final class TogetherCall {
     }
     Version version = Fronted.freshVersion(false, link.loop().random());
     List<Reply.Row> rows =
-        IntStream.range(0, values.size())
-            .mapToObj(i -> new Reply.Row(request.keys().get(i), version, values.get(i)))
-            .toList();
+        values.stream().map(value -> new Reply.Row(ANY_KEY, version, value)).toList();
     link.send(call, new Reply.Page(rows, false));
   }
 }
