@@ -13,6 +13,7 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.decoder.Decoder;
@@ -24,12 +25,15 @@ import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,6 +44,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Response;
+import redis.clients.jedis.Transaction;
 import redis.clients.jedis.util.SafeEncoder;
 
 /**
@@ -65,13 +71,15 @@ class FrontReadsIT {
     String url = database.url().replaceAll(",[^/]*", "") + "&sslmode=disable"; // No standby.
     cluster =
         LocalCluster.temporary(
-            ClusterSpec.defaults().withTls().withStore(url).withSetting(Role.CACHE, "front", url));
+            ClusterSpec.defaults().withTls().withStore(url).withSetting(Role.CACHE, "front", url).withSetting(Role.GATEWAY, "plain-writes", "*"));
     client = cluster.newClient();
     database.psql("create table t as select generate_series(1, 2) id, 0 n");
     Cli cli = Cli.on(cluster).with("RANGEFENCE_FRONT", url);
     cli.ok("user", "add", "narrow", "--rights", "read", "--prefix", ROW);
     cli.run("get", ROW).fails(3, "the cluster fronts nothing");
     cli.ok("front", "add", "t", "--table", "t", "--by", "id", "--columns", "n");
+    database.psql("create table grants(securable int, grantee text, privilege text)");
+    cli.ok("front", "add", "acl", "--table", "grants", "--by", "securable");
   }
 
   @BeforeParameterizedClassInvocation
@@ -174,6 +182,54 @@ class FrontReadsIT {
       List<?> third = send(redis, "RF.STEP", (byte[]) second.getFirst(), "GET", "none");
       assertThat(text(third.get(1))).containsSubsequence("[{\"n\":8}]", "[{\"n\":8}]");
     }
+  }
+
+  @Test
+  void existsIsRefusedSinceItCouldOnlySayYes() throws Exception {
+    try (Jedis redis = gateway()) {
+      assertThatThrownBy(() -> redis.exists("none", "sql/t/404")).hasMessageContaining("no rows");
+      try (Transaction queued = redis.multi()) {
+        Response<Boolean> exists = queued.exists("sql/t/404");
+        queued.exec();
+        assertThatThrownBy(exists::get).hasMessageContaining("no rows");
+      }
+      assertThat(redis.exists("none", Fronted.MARK.toUtf8())).isOne();
+    }
+  }
+
+  @Test
+  void aSnapshotMayHaveManyThousandKeys() {
+    database.psql("update t set n = 3");
+    try (RangefenceClient patient =
+        cluster.access().clientBuilder().readTimeout(Duration.ofMinutes(1)).build()) {
+      List<Versioned> answers =
+          patient.snapshot(view ->
+              IntStream.range(0, 9 * 1024)
+                  .mapToObj(id -> Key.of("sql/t/" + id))
+                  .gather(Gatherers.windowFixed(1024))
+                  .flatMap(step -> view.getAll(step).stream())
+                  .toList());
+      assertThat(answers.stream().map(it -> it.value().toUtf8()))
+          .hasSize(9 * 1024)
+          .startsWith("[]", "[{\"n\":3}]", "[{\"n\":3}]", "[]");
+    }
+  }
+
+  @Test
+  void theManualsCheckAllowsOnlyWhomARowAllows() throws IOException {
+    String check =
+        Files.readAllLines(Cli.CHECKOUT.resolve("docs/front.md")).stream()
+            .filter(line -> line.contains("| jq "))
+            .findFirst()
+            .orElseThrow();
+    Object[] command = {"-c", "cd \"$0\"; bin/" + check, Cli.CHECKOUT};
+    Cli shell = Cli.of("bash").with("RANGEFENCE_DIR", cluster.folder());
+    database.psql("delete from grants");
+    shell.run(command).exits(1);
+    database.psql("insert into grants values (42, 'bob', 'read')");
+    shell.run(command).exits(1);
+    database.psql("insert into grants values (42, 'alice', 'read')");
+    shell.ok(command);
   }
 
   @SuppressWarnings("deprecation") // The successor takes no SSLContext.

@@ -16,7 +16,10 @@ public record Versioned(Bytes value, Version version) {
   /** Equals the answer for any key that has no value. Its version is no condition. */
   public static final Versioned ABSENT = new Versioned(Bytes.EMPTY, Version.ABSENT);
 
-  /** Whether the key has a value. An empty value is a value. */
+  /**
+   * Whether the key has a value. An empty value is a value. The key of a fronted table always has
+   * one, which is {@code []} if it has no rows.
+   */
   public boolean found() {
     return !version.isAbsent();
   }
