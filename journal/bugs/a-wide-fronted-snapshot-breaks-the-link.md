@@ -10,4 +10,4 @@ The same kind had two more cases, by bytes. The reply repeated each key beside i
 What is left is time. While a table is out of memory, each step of a snapshot reads all earlier fronted keys again, so the work grows with the square of the steps.
 Avoiding that needs a database snapshot that stays open between steps, which would tie up a connection for each such read. We did not build it.
 
-Tests: `WideFrontedSnapshotTest` in the simulation, at the full size, and `FrontReadsIT` with 9,216 keys on PostgreSQL.
+Tests: `FrontedReadsTest` in the simulation, at the full size, and `FrontReadsIT` with 9,216 keys on PostgreSQL.

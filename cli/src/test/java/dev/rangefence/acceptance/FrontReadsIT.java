@@ -71,7 +71,11 @@ class FrontReadsIT {
     String url = database.url().replaceAll(",[^/]*", "") + "&sslmode=disable"; // No standby.
     cluster =
         LocalCluster.temporary(
-            ClusterSpec.defaults().withTls().withStore(url).withSetting(Role.CACHE, "front", url).withSetting(Role.GATEWAY, "plain-writes", "*"));
+            ClusterSpec.defaults()
+                .withTls()
+                .withStore(url)
+                .withSetting(Role.CACHE, "front", url)
+                .withSetting(Role.GATEWAY, "plain-writes", "*"));
     client = cluster.newClient();
     database.psql("create table t as select generate_series(1, 2) id, 0 n");
     Cli cli = Cli.on(cluster).with("RANGEFENCE_FRONT", url);

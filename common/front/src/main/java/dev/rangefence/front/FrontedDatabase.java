@@ -16,8 +16,10 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLState;
 
 /** A cache server's six connections to the fronted database: lease, relay, and four for reads. */
 public final class FrontedDatabase implements FrontedStore {
@@ -27,6 +29,12 @@ public final class FrontedDatabase implements FrontedStore {
   private final ExecutorService leaseThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("front-lease").daemon().factory());
   private @Nullable Relay relay;
+
+  /**
+   * Set if the last request for a lease lost its connection or got none. Reads then fail at once,
+   * so that their clients turn to another server in time.
+   */
+  private volatile @Nullable StoreUnavailable cutOff;
 
   /**
    * Returns without waiting for the database to be reachable.
@@ -45,12 +53,16 @@ public final class FrontedDatabase implements FrontedStore {
         () -> {
           try {
             Schemas.check(leaseSession); // It may have been made anew since the session opened.
-            return standing(leaseSession, cluster);
+            Standing standing = standing(leaseSession, cluster);
+            cutOff = null;
+            return standing;
           } catch (SQLException e) {
             if (Session.WRONG_SCHEMA.equals(e.getSQLState())) {
               readers.reconnect();
             }
-            throw failure(leaseSession, e);
+            StoreUnavailable failure = failure(leaseSession, e);
+            cutOff = PSQLState.isConnectionError(e.getSQLState()) ? failure : null;
+            throw failure;
           }
         },
         leaseThread);
@@ -97,12 +109,17 @@ public final class FrontedDatabase implements FrontedStore {
 
   @Override
   public CompletableFuture<Filled> fill(Key key) {
-    return readers.fill(key);
+    return unlessCutOff(() -> readers.fill(key));
   }
 
   @Override
   public CompletableFuture<List<Bytes>> readTogether(List<Key> keys) {
-    return readers.readTogether(keys);
+    return unlessCutOff(() -> readers.readTogether(keys));
+  }
+
+  private <T> CompletableFuture<T> unlessCutOff(Supplier<CompletableFuture<T>> read) {
+    StoreUnavailable failure = cutOff;
+    return failure == null ? read.get() : CompletableFuture.failedFuture(failure);
   }
 
   @Override

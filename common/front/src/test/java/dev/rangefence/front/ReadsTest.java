@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -239,6 +241,23 @@ final class ReadsTest extends Stage {
     owner.run(ddl);
     assertThatThrownBy(() -> read("t/1")).hasMessageContaining(why);
     assertThatThrownBy(() -> read("t/2")).hasMessageContaining(why);
+  }
+
+  /** Its client can then ask another server, long before a connection would time out. */
+  @Test
+  void aReadFailsAtOnceWhileTheDatabaseIsOutOfReach() throws Exception {
+    try (ServerSocket silent =
+        new ServerSocket(ports.port(1), 50, InetAddress.getLoopbackAddress())) {
+      cache =
+          keep(
+              new FrontedDatabase(
+                  "jdbc:postgresql://127.0.0.1:" + ports.port(1) + "/app?user=owner", false));
+      var lease = cache.lease(CLUSTER);
+      silent.accept().close();
+      assertThatThrownBy(lease::join).hasMessageContaining("unavailable");
+      assertThat(together("acl/1")).isCompletedExceptionally();
+      assertThat(cache.fill(Key.of("sql/acl/1"))).isCompletedExceptionally();
+    }
   }
 
   @Test

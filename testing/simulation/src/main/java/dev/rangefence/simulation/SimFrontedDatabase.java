@@ -45,6 +45,9 @@ final class SimFrontedDatabase {
   /** The server that gets no lease just now. */
   private String cutOff = "";
 
+  /** The server that can read nothing. */
+  private String severed = "";
+
   SimFrontedDatabase(SimWorld world, Tally tally, Map<Key, Bytes> rows) {
     this.world = world;
     this.random = world.random();
@@ -55,6 +58,11 @@ final class SimFrontedDatabase {
 
   List<Map<Key, Bytes>> states() {
     return states;
+  }
+
+  void sever(String server) {
+    cutOff = server;
+    severed = server;
   }
 
   void cutOff(String server) {
@@ -172,18 +180,24 @@ final class SimFrontedDatabase {
       @Override
       public CompletableFuture<Standing> lease(ClusterId cluster) {
         return process.name().equals(cutOff)
-            ? CompletableFuture.failedFuture(StoreUnavailable.unreachable("cut off"))
+            ? unreachable()
             : answer(() -> new Standing(generation, Set.of(FrontedLoad.NAME), Map.of()));
       }
 
       @Override
       public CompletableFuture<Filled> fill(Key key) {
+        if (process.name().equals(severed)) {
+          return unreachable();
+        }
         return answer(() -> intents.contains(key) ? NO_GENERATION : generation)
             .thenCompose(probed -> answer(() -> new Filled(valueOf(key), probed)));
       }
 
       @Override
       public CompletableFuture<List<Bytes>> readTogether(List<Key> keys) {
+        if (process.name().equals(severed)) {
+          return unreachable();
+        }
         tally.add("fronted keys read together");
         return answer(() -> keys.stream().map(key -> valueOf(key)).toList());
       }
@@ -196,6 +210,10 @@ final class SimFrontedDatabase {
       @Override
       public void close() {}
     };
+  }
+
+  private static <T> CompletableFuture<T> unreachable() {
+    return CompletableFuture.failedFuture(StoreUnavailable.unreachable("cut off"));
   }
 
   private Bytes valueOf(Key key) {

@@ -51,16 +51,20 @@ final class FrontedCall extends Call {
     ReadSet set = query.set();
     BitSet slots = new BitSet(0);
     boolean due = false;
+    boolean hasFleeting = false;
     for (int slot = 0; slot < set.size(); slot++) {
       long version = set.version(slot);
       if (Fronted.isVersion(version) && Fronted.hasPrefix(set.key(slot))) {
         slots.set(slot);
+        hasFleeting |= Fronted.isFleeting(version);
         due |=
             set.needsConfirming(slot)
                 && (Fronted.isFleeting(version) || query.round() >= FIRST_ROUND_FOR_KEPT_ANSWERS);
       }
     }
-    Connection server = due ? serverFor(set.key(slots.nextSetBit(0)), reads.router()) : null;
+    Connection proven = hasFleeting ? reads.lastToReadSql : null;
+    Connection server =
+        due ? serverFor(set.key(slots.nextSetBit(0)), proven, reads.router()) : null;
     if (server == null) {
       slots.clear();
     } else {
@@ -70,7 +74,12 @@ final class FrontedCall extends Call {
     return slots;
   }
 
-  private static @Nullable Connection serverFor(Key key, Router router) {
+  /** An owner that is cut off from the fronted database keeps its ranges, and looks well. */
+  private static @Nullable Connection serverFor(
+      Key key, @Nullable Connection proven, Router router) {
+    if (proven != null && proven.works()) {
+      return proven;
+    }
     Connection owner = router.owner(key);
     return owner != null && owner.problem() == null ? owner : router.backup(key);
   }
@@ -93,6 +102,7 @@ final class FrontedCall extends Call {
   @Override
   public boolean onReply(Reply reply) {
     if (reply instanceof Reply.Page page) {
+      reads.lastToReadSql = connection;
       long group = reads.nextNumber();
       for (int i = 0; i < wants.size(); i++) {
         take(wants.get(i), page.rows().get(i), group);

@@ -13,6 +13,7 @@ import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.reads.Reads.Want;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Compression;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
@@ -411,9 +412,16 @@ public final class KeysCall extends Call {
         }
         if (group == Spans.ALONE) {
           reads.admission().missed(each.query()); // Hits come in frames that are of one instant.
+          noteIfFleeting(version);
         }
         each.query().answer(each.slot(), version, best, fromNanos, this, group);
       }
+    }
+  }
+
+  private void noteIfFleeting(long version) {
+    if (Fronted.isFleeting(version)) {
+      reads.lastToReadSql = connection;
     }
   }
 

@@ -89,6 +89,9 @@ public final class Reads {
   private final Queue<KeysCall> unsent = new ArrayDeque<>();
   private boolean flushDue;
 
+  /** The server of the latest fleeting answer, which it had from the fronted database. */
+  @Nullable Connection lastToReadSql;
+
   private int keysAtBackups;
   private long lastNumber;
   private final AtomicInteger clusterNumber = new AtomicInteger();

@@ -1,0 +1,107 @@
+package dev.rangefence.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Snapshot;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads of fronted keys that are not all in memory. The keys of each tag have their own owner. */
+final class FrontedReadsTest {
+  private static final Bytes ROWS = Bytes.utf8("[" + "1".repeat(100) + "]");
+  private static final List<Key> COLD = List.of(Key.of("sql/t/{cold}1"), Key.of("sql/t/{cold}2"));
+
+  private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
+  private final SimWorld world = new SimWorld(1);
+  private final Tally tally = new Tally();
+  private final Map<Key, Bytes> rows = new HashMap<>();
+  private final SimFrontedDatabase database = new SimFrontedDatabase(world, tally, rows);
+  private final SimCluster cluster =
+      SimCluster.fronting(database, world, disk.getPath("/raft"), tally);
+  private final String coldOwner = cluster.caches.get(1);
+  private final RangefenceClient client;
+
+  FrontedReadsTest() {
+    COLD.forEach(key -> rows.put(key, ROWS));
+    SimProcess operator = world.process("operator", Role.CLIENT);
+    AdminClient admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
+    world.await(admin.create(false));
+    world.await(admin.reserveFronted());
+    world.runFor(Duration.ofSeconds(10));
+    world.await(admin.setSharder(false));
+    world.await(admin.move(Key.of("{hot}").position(), cluster.caches.get(0)));
+    world.await(admin.move(COLD.getFirst().position(), coldOwner));
+    client = Traffic.client(cluster, "reader");
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    cluster.close();
+    disk.close();
+  }
+
+  @Test
+  void anOwnerThatIsCutOffFromTheDatabaseFailsNoRead() {
+    database.sever(coldOwner);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(world.await(client.getAllAsync(COLD)))
+        .extracting(Versioned::value)
+        .containsOnly(ROWS);
+    assertThat(tally.of("fronted keys read together")).isPositive();
+  }
+
+  /** Its keys and values together would not fit in a frame. */
+  @Test
+  void aSnapshotMayHaveAsManyKeysAsAnyOther() {
+    assertThat(snapshotOfHotKeysThenCold(Snapshot.MAX_KEYS - COLD.size(), 100).value())
+        .isEqualTo(ROWS);
+    assertThat(tally.of("fronted keys read together")).isPositive();
+  }
+
+  @Test
+  void keysThatFitInNoRequestAreRefusedAtOnce() {
+    assertThatThrownBy(() -> snapshotOfHotKeysThenCold(50_000, 500))
+        .hasMessageContaining("16 MiB in all");
+  }
+
+  private Versioned snapshotOfHotKeysThenCold(int count, int digits) {
+    List<Key> keys =
+        IntStream.range(0, count)
+            .mapToObj(id -> Key.of(("sql/t/{hot}%0" + digits + "d").formatted(id)))
+            .toList();
+    keys.forEach(key -> rows.put(key, ROWS));
+    database.cutOff(coldOwner);
+    world.runFor(Duration.ofSeconds(3));
+    return world.await(
+        client.snapshotAsync(
+            view ->
+                CompletableFuture.allOf(
+                        keys.stream()
+                            .gather(Gatherers.windowFixed(1024))
+                            .map(view::getAllAsync)
+                            .toArray(CompletableFuture[]::new))
+                    .thenCompose(_ -> view.getAsync(COLD.getFirst()))
+                    .thenCompose(_ -> view.getAsync(COLD.getLast())),
+            Duration.ofMinutes(5)));
+  }
+}
