@@ -12,14 +12,17 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's folder, held by one process at a time. It is labelled with its node and cluster at first
+ * A node's folder, held by one process at a time, and closed to other users. It is labelled with its node and cluster at first
  * use, so a mistyped path is refused before anything in it is opened. The label also keeps the
  * cluster's id, from when the node first learns it (I1).
  */
@@ -29,6 +32,8 @@ public final class DataFolder implements AutoCloseable {
   private static final String CONTENTS = "state";
   private static final String CLUSTER_ID = "cluster-id";
   private static final String FORMAT = "1";
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
 
   private final Path folder;
   private final FileChannel lock;
@@ -108,9 +113,20 @@ public final class DataFolder implements AutoCloseable {
     if (cluster != null) {
       label.put(CLUSTER_ID, cluster.toString());
     }
-    if (!found.keySet().containsAll(label.keySet())) {
+    boolean wasEmpty = !Files.exists(contents());
+    closeToOthers();
+    if (wasEmpty || !found.keySet().containsAll(label.keySet())) {
       // New, or damaged. The role checks its own data, and refills it from its peers if need be.
+      // This write also makes a new folder of contents durable.
       ConfigFile.write(folder.resolve(LABEL), label);
+    }
+  }
+
+  /** The folder itself may be another user's mount point, but the data is all in its contents. */
+  private void closeToOthers() throws IOException {
+    Files.setPosixFilePermissions(Files.createDirectories(contents()), OWNER_ONLY);
+    if (Files.getOwner(folder).equals(Files.getOwner(contents()))) {
+      Files.setPosixFilePermissions(folder, OWNER_ONLY);
     }
   }
 

@@ -10,6 +10,8 @@ import dev.rangefence.net.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,6 +66,30 @@ class DataFolderTest {
       reopened.keepIdOf(affiliation);
       assertThat(affiliation.join(new ClusterId(2, 2))).isFalse();
       assertThat(affiliation.id()).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void aNewFolderIsClosedToOtherUsers() throws IOException {
+    assertPrivateOnceClaimed(folder.resolve("new"));
+  }
+
+  @Test
+  void soIsOneThatAnEarlierReleaseLeftOpen() throws IOException {
+    DataFolder.claim(folder, OWNER).close();
+    for (Path open : List.of(folder, Files.createDirectories(folder.resolve("state")))) {
+      Files.setPosixFilePermissions(open, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+
+    assertPrivateOnceClaimed(folder);
+  }
+
+  private static void assertPrivateOnceClaimed(Path root) throws IOException {
+    try (DataFolder claimed = DataFolder.claim(root, OWNER)) {
+      for (Path each : List.of(root, claimed.contents())) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(each)))
+            .isEqualTo("rwx------");
+      }
     }
   }
 }
