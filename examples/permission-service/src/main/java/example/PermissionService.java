@@ -155,6 +155,8 @@ public final class PermissionService {
   private static void reply(HttpExchange exchange, int status, String text) throws IOException {
     byte[] body = (text + "\n").getBytes(UTF_8);
     exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
+    // An HTTP cache would go on saying "allowed" after a revocation.
+    exchange.getResponseHeaders().set("Cache-Control", "no-store");
     exchange.sendResponseHeaders(status, body.length);
     exchange.getResponseBody().write(body);
   }

@@ -307,6 +307,11 @@ final class LinkedModeIT {
         assertThat(call(http, "GET", front).headers().firstValue("Served-By"))
             .contains("127.0.0.1:" + owner);
       }
+      for (int port : List.of(owner, front)) {
+        assertThat(call(http, "GET", port).headers().firstValue("Cache-Control"))
+            .as("an HTTP cache must not keep an answer")
+            .contains("no-store");
+      }
       services.getFirst().destroyForcibly().onExit().join();
       assertThat(call(http, "GET", front).body()).as("its owner is dead").isEqualTo("allowed\n");
     } finally {
