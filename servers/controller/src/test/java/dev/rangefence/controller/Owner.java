@@ -55,7 +55,9 @@ final class Owner implements DataPath {
   }
 
   boolean writes(long position) {
-    return serves(position) && agent.nextVersion(agent.tenureAt(position), position) != null;
+    return serves(position)
+        && agent.map().epoch() >= agent.tenureAt(position).firstEpoch()
+        && agent.nextVersion(agent.tenureAt(position), position) != null;
   }
 
   @Override

@@ -290,7 +290,7 @@ final class Fallbacks {
             lease.replaceView();
           };
       for (Interval part : attempt.parts) {
-        tenures.begin(part, range.grant.firstEpoch(), own);
+        tenures.begin(part, range.fallbackEpoch, own);
         tenures.guarded(part, loop.clock().nanos());
         dataPath.get().writable(part);
       }

@@ -56,6 +56,12 @@ final class HeldRange {
   boolean servedByNoOther;
 
   /**
+   * The oldest map by which a fallback takes writes (C8). A range that is granted back keeps the
+   * one that it had, since no map shows a grant that the controllers never record.
+   */
+  long fallbackEpoch;
+
+  /**
    * The grant of the move that brings it here, which may since have been split, until it serves.
    */
   @Nullable Grant arrivesBy;
@@ -68,6 +74,7 @@ final class HeldRange {
     this.issuedNanos = issuedNanos;
     this.claim = grant.claim();
     this.grant = grant;
+    this.fallbackEpoch = grant.firstEpoch();
     this.writeToken = claim.token();
     this.use = use;
   }

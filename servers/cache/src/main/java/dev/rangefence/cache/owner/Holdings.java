@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -295,7 +296,11 @@ final class Holdings implements GuardInstaller.Listener {
         same == null
             ? new HeldRange(grant, use, loop.clock().nanos())
             : new HeldRange(grant, same.use, same.issuedNanos);
-    range.servedByNoOther = comesBack(grant, replaced);
+    returnedBy(grant, replaced)
+        .ifPresent(old -> {
+          range.servedByNoOther = true;
+          range.fallbackEpoch = old.fallbackEpoch;
+        });
     fallbacks.forget(claim.interval());
     range.controllerKnowsFenced = grant.fenced();
     range.guardIn = same != null && same.guardIn;
@@ -325,15 +330,16 @@ final class Holdings implements GuardInstaller.Listener {
     }
   }
 
-  /** Whether {@code grant} returns a range that could have fallen back here until now (M7). */
-  private boolean comesBack(Grant grant, List<HeldRange> replaced) {
+  /** The range that {@code grant} returns, if it could have fallen back here until now (M7). */
+  private Optional<HeldRange> returnedBy(Grant grant, List<HeldRange> replaced) {
     CacheServer self = keeper.self();
+    if (grant.fenced() || self == null || self.id() != grant.shownOwner()) {
+      return Optional.empty();
+    }
     Interval interval = grant.claim().interval();
-    return !grant.fenced()
-        && self != null
-        && self.id() == grant.shownOwner()
-        && Stream.concat(replaced.stream(), Stream.ofNullable(fallbacks.rangeAt(interval.first())))
-            .anyMatch(old -> old.mayFallBack() && old.claim.interval().contains(interval));
+    return Stream.concat(replaced.stream(), Stream.ofNullable(fallbacks.rangeAt(interval.first())))
+        .filter(old -> old.mayFallBack() && old.claim.interval().contains(interval))
+        .findFirst();
   }
 
   private static boolean areServed(List<HeldRange> ranges, Interval interval) {
