@@ -15,6 +15,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -28,6 +29,7 @@ import java.util.UUID;
  * {CATALOG}/table/SCHEMA/TABLE   the table's id, which a rename keeps
  * {CATALOG}/grant/ID/GROUP
  * {CATALOG}/by/GROUP/ID          the same grants, by group
+ * {CATALOG}/dropped/ID           a dropped table, until its grants have gone too
  * </pre>
  *
  * <p>A change returns false, having done nothing, if what it needs was not so or a rival changed it
@@ -80,13 +82,13 @@ public final class Catalog {
   }
 
   /**
-   * Drops a table, and then its grants, which may be too many for one batch. Nothing leads to them
+   * Drops a table, and then its grants, which may be too many for one batch. They count for nothing
    * once the table has gone, and no new one can be made.
    */
   public boolean dropTable(String schema, String table) throws WriteException {
     Key key = tableKey(schema, table);
     Versioned id = client.get(key);
-    if (!id.found() || !commit(new Batch().check(key, ifVersion(id.version())).delete(key))) {
+    if (!id.found() || !commit(new Batch().check(key, ifVersion(id.version())).delete(key).put(droppedKey(id), Bytes.EMPTY))) {
       return false;
     }
     ListCursor some = ListCursor.of(grantsOn(id)).limit(GRANTS_PER_BATCH);
@@ -97,6 +99,7 @@ public final class Catalog {
       groups.forEach(group -> batch.delete(grantKey(id, group)).delete(indexKey(id, group)));
       client.commit(batch);
     }
+    client.delete(droppedKey(id));
     return true;
   }
 
@@ -155,8 +158,12 @@ public final class Catalog {
 
   /** The ids of all the tables that the user may read, as of one instant. */
   public Set<String> readableBy(String user) {
-    return client.snapshot(view ->
-        Set.copyOf(Names.in(view, Groups.above(view, user).stream().map(this::grantsTo).toList())));
+    return client.snapshot(view -> {
+      List<Prefix> grants = Groups.above(view, user).stream().map(this::grantsTo).toList();
+      Set<String> ids = new HashSet<>(Names.in(view, grants));
+      Names.in(view, List.of(dropped())).forEach(ids::remove);
+      return Set.copyOf(ids);
+    });
   }
 
   private boolean commit(Batch batch) throws WriteException {
@@ -182,6 +189,14 @@ public final class Catalog {
 
   private Key tableKey(String schema, String table) {
     return Names.keyOf(tablesOf(schema), table);
+  }
+
+  private Prefix dropped() {
+    return Prefix.of(tag + "/dropped/");
+  }
+
+  private Key droppedKey(Versioned id) {
+    return Names.keyOf(dropped(), id.value().toUtf8());
   }
 
   private Prefix grantsOn(Versioned id) {

@@ -6,6 +6,11 @@ import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.Loops;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -55,6 +60,7 @@ public final class Races {
       races.renameAgainstList();
       races.lateGrantAgainstRevoke();
       races.dropTableWithManyGrants();
+      races.readableByDuringDropTable();
       races.joinAgainstLeave();
       races.leaveAndGrantAgainstMayRead(args[0]);
     } finally {
@@ -116,6 +122,26 @@ public final class Races {
     boolean dropped = one.dropTable("many", "t");
     boolean clean = client.list(Prefix.of("{" + name + "}/grant/")).keys().isEmpty();
     report("a table with many grants was not dropped whole", dropped && clean ? 0 : 1, 1);
+  }
+
+  /** Looks before each call that the drop makes, since its process could die at any of them. */
+  private void readableByDuringDropTable() throws Exception {
+    String eve = "eve-" + name;
+    String team = "team-" + name;
+    groups.join(eve, team, groups.versionOf(eve));
+    one.createSchema("old");
+    one.createTable("old", "t");
+    one.grant("old", "t", team, one.tableVersion("old", "t"));
+    List<Boolean> agreed = new ArrayList<>();
+    InvocationHandler look =
+        (proxy, method, arguments) -> {
+          agreed.add(other.readableBy(eve).size() == other.listTables("old").size());
+          return method.invoke(client, arguments);
+        };
+    Class<?>[] type = {RangefenceClient.class};
+    var watched = (RangefenceClient) Proxy.newProxyInstance(type[0].getClassLoader(), type, look);
+    new Catalog(watched, name).dropTable("old", "t");
+    report("a dropped table was readable", Collections.frequency(agreed, false), agreed.size());
   }
 
   private void joinAgainstLeave() throws Exception {

@@ -166,7 +166,7 @@ class JavaClientIT {
   @Test
   void theCatalogExampleRacesItselfAndFindsNoAnomaly() throws Exception {
     assertThat(runExample("catalog", "Races").lines().filter(line -> line.contains(" times in ")))
-        .hasSize(7)
+        .hasSize(8)
         .allMatch(line -> line.startsWith("0 times"));
   }
 
