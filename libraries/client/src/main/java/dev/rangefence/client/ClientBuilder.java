@@ -254,12 +254,20 @@ public final class ClientBuilder {
       Classes.initializeAll();
     }
     Network links = network != null ? network : new NettyNetwork(identity, security);
+    applyClusterIdTo(links);
+    return links;
+  }
+
+  /**
+   * Gives {@code links} the {@link #clusterId} or {@link #onlyClusterId} that was chosen, if any. A
+   * linked cache does that for its server, which answers some of the client's calls.
+   */
+  public void applyClusterIdTo(Network links) {
     if (!followsSuccessor) {
       links.affiliation().keepOn(unused -> {}, clusterId);
     } else if (clusterId != null) {
       links.affiliation().start(clusterId, System.currentTimeMillis());
     }
-    return links;
   }
 
   private static Duration positive(Duration timeout) {

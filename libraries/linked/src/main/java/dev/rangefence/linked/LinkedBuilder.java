@@ -165,6 +165,7 @@ public final class LinkedBuilder {
         reloader.start();
         afterClose.add(reloader::close);
       }
+      client.applyClusterIdTo(host.network());
       host.server();
       CacheNode node =
           CacheNode.start(

@@ -1,0 +1,66 @@
+package dev.rangefence.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.client.ReadException;
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.linked.LinkedCache;
+import dev.rangefence.node.PortClaim;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A linked cache's server keeps to the cluster that its client was told to keep to. */
+@Timeout(240)
+final class LinkedClusterIdIT {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Key BAN = Key.of("banned");
+
+  @Test
+  void withOnlyClusterIdItDoesNotServeAClusterThatIsCreatedAnew() throws Exception {
+    ClusterSpec spec =
+        ClusterSpec.defaults()
+            .withCount(Role.CONTROLLER, 1)
+            .withCount(Role.STORAGE, 1)
+            .withCount(Role.CACHE, 1)
+            .withCount(Role.GATEWAY, 0);
+    try (LocalCluster cluster = LocalCluster.temporary(spec);
+        PortClaim port = PortClaim.any(1);
+        LinkedCache app = joinOnly(cluster, port)) {
+      assertThat(Waiting.until(PATIENCE, () -> takesTheKey(cluster))).isTrue();
+      app.put(BAN, Bytes.utf8("ada"));
+
+      List<LocalNode> withDisks = cluster.nodes(Role.CONTROLLER, Role.STORAGE);
+      withDisks.forEach(LocalNode::kill);
+      withDisks.forEach(LocalNode::wipe);
+      cluster.found();
+      boolean hasMetIt =
+          Waiting.until(
+              PATIENCE,
+              () -> takesTheKey(cluster) || app.health().toString().contains("lead to cluster"));
+
+      assertThatThrownBy(() -> app.get(BAN)).isInstanceOf(ReadException.class);
+      assertThat(takesTheKey(cluster)).isFalse();
+      assertThat(hasMetIt).as("%s", app.health()).isTrue();
+    }
+  }
+
+  private static LinkedCache joinOnly(LocalCluster cluster, PortClaim port) {
+    String id = cluster.access().clusterId().orElseThrow();
+    return LinkedCache.builder("app", "127.0.0.1:" + port.port(0))
+        .client(client -> client.onlyClusterId(id))
+        .join(cluster.addresses(Role.CONTROLLER).getFirst().toString());
+  }
+
+  private static boolean takesTheKey(LocalCluster cluster) {
+    return cluster.admin().move(BAN.position(), "app").handle((_, error) -> error == null).join();
+  }
+}
