@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A grant stalls on its way to the owner, and its client gives up on it. A revocation is then
@@ -146,6 +147,35 @@ class WriteStoriesTest extends WriteStory {
 
     revoke(other);
     assertGrantArrivesInVain();
+  }
+
+  @Test
+  void norIfItsFirstAttemptTookLongToBeRefused() {
+    stalledGrant("app", ofSeconds(60));
+    world.runFor(ofMillis(1900));
+    world.wires().releaseTraps();
+    world.runUntil(() -> count(OWNER, Count.REFUSED_WRITES) == 1, ofSeconds(1));
+    boolean[] sentAgain = {false};
+    world.wires().holdAt("app", OWNER, message -> sentAgain[0] |= message instanceof Request.Write);
+    world.runUntil(() -> sentAgain[0], ofSeconds(1));
+    killTheApp();
+    world.runFor(ofMillis(1500));
+
+    revoke(other);
+    assertGrantArrivesInVain();
+    assertThat(count(OWNER, Count.REFUSED_WRITES)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("the last write of a client that is killed can be taken up until its deadline")
+  void aGrantWithNoConditionOfAClientThatWasJustKilledDoesNotUndoTheRevocation() {
+    stalledGrant("app", ofSeconds(60));
+    killTheApp();
+
+    revoke(other);
+    world.wires().heal();
+    world.runFor(ofMillis(500));
+    assertThat(world.await(other.getAsync(ACL)).value().toUtf8()).isEqualTo("none");
   }
 
   private void killTheApp() {

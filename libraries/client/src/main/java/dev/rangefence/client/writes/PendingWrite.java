@@ -66,6 +66,12 @@ public final class PendingWrite<T> extends Operation<T> {
   /** The slowest that a value is taken to travel: 250 KB a second. */
   private static final long NANOS_PER_BYTE = 4000;
 
+  /**
+   * A slow refusal stretches only the time that a write gets for its size, and so many times at
+   * most. A small write that outlives its killed client must expire as promised.
+   */
+  private static final int MAX_STRETCH = 25;
+
   /** In a lasting overload a write waits for a fifth of its time, and for this long at least. */
   private static final long SHORT_WAIT_NANOS = 2_000_000_000;
 
@@ -84,6 +90,7 @@ public final class PendingWrite<T> extends Operation<T> {
   private final Transaction transaction;
   private final Function<BatchOutcome, T> toResult;
   private final long number;
+  private final long maxAttemptNanos;
 
   /** Emptied at the end, so that a future that the caller keeps does not keep the values. */
   private final AtomicReference<LoopFuture.@Nullable Abandonment> onAbandoned =
@@ -127,6 +134,7 @@ public final class PendingWrite<T> extends Operation<T> {
     for (Transaction.PrefixCheck check : transaction.prefixChecks()) {
       attemptNanos += NANOS_PER_LISTED_KEY * check.expected().keys();
     }
+    this.maxAttemptNanos = ATTEMPT_NANOS + MAX_STRETCH * (attemptNanos - ATTEMPT_NANOS);
     onAbandoned.set(this::abandon);
     future.whenAbandoned(onAbandoned);
   }
@@ -391,7 +399,7 @@ public final class PendingWrite<T> extends Operation<T> {
           if (deadline != null) {
             connection.ping();
           }
-          attemptNanos = Math.max(attemptNanos, 2 * (repliedNanos - sentNanos));
+          attemptNanos = Math.max(attemptNanos, Math.min(maxAttemptNanos, 2 * (repliedNanos - sentNanos)));
           context.router.askAnother(connection, position() + refusals);
           keptAt = connection;
           neededNanos = Math.max(neededNanos, (repliedNanos - sentNanos) * 3 / 2);
