@@ -25,8 +25,6 @@ final class QueuedWrite {
   private final Consumer<Refusal> refuse;
   private final WriteWindow.Turn turn;
   private final long endNanos;
-  private long commitsSeen;
-  private boolean outage;
   private Timer timer = Timer.NONE;
 
   private QueuedWrite(
@@ -59,17 +57,16 @@ final class QueuedWrite {
 
   private void waitOn() {
     long waitNanos = Math.clamp(endNanos - shard.loop().clock().nanos(), 0, MAX_WAIT_NANOS);
-    commitsSeen = window.commits();
     timer = shard.loop().schedule(waitNanos, this::review);
   }
 
   private void review() {
-    boolean silent = window.commits() == commitsSeen;
-    if (silent && endNanos - shard.loop().clock().nanos() > 0) {
-      outage = true;
+    long nowNanos = shard.loop().clock().nanos();
+    boolean silent = nowNanos - window.lastCommitNanos() >= MAX_WAIT_NANOS;
+    if (silent && endNanos - nowNanos > 0) {
       waitOn();
     } else if (window.withdraw(turn)) {
-      refuse.accept(silent && outage ? Refusal.UNAVAILABLE : Refusal.OVERLOADED);
+      refuse.accept(silent ? Refusal.UNAVAILABLE : Refusal.OVERLOADED);
     }
   }
 }

@@ -214,7 +214,7 @@ final class Shard {
 
   WriteWindow writeWindowAt(long position) {
     return writeWindows.computeIfAbsent(
-        store.groupOf(position), _ -> new WriteWindow(loop.clock().nanos()));
+        store.groupOf(position), _ -> new WriteWindow(loop.clock().nanos(), loop.clock()::wallMillis));
   }
 
   FrontedKeys fronted() {

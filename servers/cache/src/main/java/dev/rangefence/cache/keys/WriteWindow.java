@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 
 /**
  * The writes that one server has in flight at one storage group, and those that wait for room. The
@@ -18,6 +19,12 @@ import java.util.TreeSet;
  *
  * <p>The delay need not be the writes' doing. So a few are let through whatever the window's size,
  * until one has waited in vain. And a delay that outlasts the smallest window becomes the base.
+ *
+ * <p>A window that stays full sees no base delay, so it would take slower storage for a queue for
+ * good. One that has refused writes for a while therefore <em>probes</em>: it closes to its least,
+ * and takes the shortest time of a write as its base. All servers probe at the same readings of the
+ * wall clock, so that storage's queue is then empty. If their clocks differ, each sees the others'
+ * queue, and lets it grow longer.
  *
  * <p>A write needs room to begin, and counts only while it is at storage. So one that waits for a
  * hot key, a recall or a move holds up no other, and one that waits here has claimed nothing.
@@ -57,8 +64,15 @@ final class WriteWindow {
   private static final long IDLE_BYTES = 2 << 10;
   private static final long CALM_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A write at storage. It is a {@code sample} of the base delay if no flood can be ahead. */
-  record Sent(long bytes, boolean sample) {}
+  private static final long PROBE_AFTER_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long PROBE_EVERY_MILLIS = 10_000;
+  private static final long PROBE_MILLIS = 500;
+
+  /**
+   * A write at storage. A {@code sample} may raise the base delay. The time of a {@code probe} says
+   * nothing about the window's size.
+   */
+  record Sent(long bytes, long atNanos, boolean sample, boolean probe) {}
 
   /** One write's place in the queue. The lowest rank goes first. */
   record Turn(long rankNanos, long number, long bytes, Loop loop, Runnable begin) {}
@@ -68,6 +82,7 @@ final class WriteWindow {
           ((Comparator<Turn>) (one, other) -> Long.signum(one.rankNanos - other.rankNanos))
               .thenComparingLong(Turn::number));
 
+  private final LongSupplier wallMillis;
   private double limitBytes = FIRST_BYTES;
   private long openBytes;
   private int openWrites;
@@ -89,11 +104,18 @@ final class WriteWindow {
   /** From when a write has waited in vain, until the window has had room for a while. */
   private boolean refusing;
 
+  /** When a write was last sent while none was being refused. */
+  private long acceptingNanos;
+
+  private boolean probing;
   private long lastNumber;
   private volatile boolean full;
-  private volatile long commits;
+  private volatile long lastCommitNanos;
 
-  WriteWindow(long nowNanos) {
+  WriteWindow(long nowNanos, LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
+    acceptingNanos = nowNanos;
+    lastCommitNanos = nowNanos;
     crowdedNanos = nowNanos - CALM_NANOS;
   }
 
@@ -102,9 +124,9 @@ final class WriteWindow {
     return full;
   }
 
-  /** Counts the writes that storage has committed. */
-  long commits() {
-    return commits;
+  /** When the group last committed a write, or else when this was made. */
+  long lastCommitNanos() {
+    return lastCommitNanos;
   }
 
   /** Has {@code loop} run {@code begin} once there is room, unless it is withdrawn first. */
@@ -131,7 +153,13 @@ final class WriteWindow {
     boolean least = refusing && limitBytes <= MIN_BYTES;
     crowdedNanos = full && !least ? nowNanos : crowdedNanos;
     boolean calm = (least || openBytes <= IDLE_BYTES) && nowNanos - crowdedNanos >= CALM_NANOS;
-    Sent sent = new Sent(cost + OVERHEAD_BYTES, calm);
+    boolean wasProbing = probing;
+    acceptingNanos = refusing ? acceptingNanos : nowNanos;
+    probing =
+        nowNanos - acceptingNanos >= PROBE_AFTER_NANOS
+            && baseNanos < MAX_BASE_NANOS
+            && Math.floorMod(wallMillis.getAsLong(), PROBE_EVERY_MILLIS) < PROBE_MILLIS;
+    Sent sent = new Sent(cost + OVERHEAD_BYTES, nowNanos, calm || (probing && !wasProbing), probing);
     count(1, sent.bytes);
     return sent;
   }
@@ -140,12 +168,12 @@ final class WriteWindow {
   synchronized void ended(Sent sent, long tookNanos, boolean committed) {
     long bytes = sent.bytes;
     if (committed) {
-      commits++;
+      lastCommitNanos = sent.atNanos + tookNanos;
       fewWrites = Math.min(FEW_WRITES, full ? fewWrites + 1 : fewWrites);
       baseNanos = Math.min(sent.sample ? MAX_BASE_NANOS : baseNanos, tookNanos);
     }
     double fittingBytes = fittingBytes(tookNanos);
-    if (fittingBytes < limitBytes || full || limitBytes < FIRST_BYTES) {
+    if (!sent.probe && (fittingBytes < limitBytes || full || limitBytes < FIRST_BYTES)) {
       double perRound = Math.clamp(StrictMath.pow(fittingBytes / limitBytes, STEP), 0.5, 2);
       double rounds = (double) bytes / openBytes;
       limitBytes = Math.max(MIN_BYTES, limitBytes * StrictMath.pow(perRound, rounds));
@@ -179,7 +207,8 @@ final class WriteWindow {
   }
 
   private boolean hasRoom(double headroom) {
-    return openBytes < limitBytes * headroom
+    boolean heldByProbe = probing && headroom < MAX_HEADROOM; // The lightest cause no queue.
+    return openBytes < (heldByProbe ? MIN_BYTES : limitBytes) * headroom
         || (!refusing && openWrites < fewWrites * headroom && openBytes < FEW_BYTES * headroom);
   }
 

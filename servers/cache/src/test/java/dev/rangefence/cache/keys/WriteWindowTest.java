@@ -16,10 +16,10 @@ final class WriteWindowTest {
 
   private record Out(WriteWindow.Sent sent, long tookNanos) {}
 
-  private final WriteWindow window = new WriteWindow(0);
+  private long nowNanos;
+  private final WriteWindow window = new WriteWindow(0, () -> nowNanos / MILLISECOND);
   private final Queue<Out> out = new ArrayDeque<>();
   private final Loop loop = new SimWorld(1).process("cache-1", Role.CACHE).loop();
-  private long nowNanos;
 
   /** Keeps the window full for many writes, and returns how many it then holds. */
   private int flood(IntToLongFunction delayBehindWrites) {
