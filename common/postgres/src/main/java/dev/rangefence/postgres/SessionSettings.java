@@ -10,14 +10,17 @@ import org.postgresql.PGConnection;
 /**
  * Gives queries their settings. A session that is ours alone gets them once. Behind a pooler each
  * transaction may run in another session, which other programs use too, so there each query brings
- * settings that end with it. Procedures make their own, and safety rests on none of these.
+ * settings that end with it. Procedures make their own.
+ *
+ * <p>Safety rests on {@code row_security} alone: a policy must fail a query, and not hide its rows.
  */
 final class SessionSettings {
   private static final String FOR_QUERIES =
       """
       select set_config('lock_timeout', '1s', %1$b), set_config('statement_timeout', '0', %1$b),
         set_config('jit', 'off', %1$b), set_config('enable_seqscan', 'off', %1$b),
-        set_config('plan_cache_mode', 'force_generic_plan', %1$b);
+        set_config('plan_cache_mode', 'force_generic_plan', %1$b),
+        set_config('row_security', 'off', %1$b);
       """;
 
   /** By default the sessions of a machine that has died count as connections for two hours. */

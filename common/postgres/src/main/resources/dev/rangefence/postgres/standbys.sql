@@ -116,8 +116,10 @@ begin
 end $$;
 
 -- Whether a commit waits for a standby within a second. A wait is far shorter than a round trip to
--- the caller may be. The list of sessions is a snapshot, but what each waits for is not.
-create or replace function rangefence.sees_a_wait() returns boolean language plpgsql as $$
+-- the caller may be. The list of sessions is a snapshot, but what each waits for is not. Only
+-- a session's own login may see that, and not a role that the login has set.
+create or replace function rangefence.sees_a_wait() returns boolean language plpgsql
+set role = 'none' as $$
 declare
   deadline timestamptz := clock_timestamp() + '1s';
 begin
