@@ -88,7 +88,12 @@ public final class Catalog {
   public boolean dropTable(String schema, String table) throws WriteException {
     Key key = tableKey(schema, table);
     Versioned id = client.get(key);
-    if (!id.found() || !commit(new Batch().check(key, ifVersion(id.version())).delete(key).put(droppedKey(id), Bytes.EMPTY))) {
+    if (!id.found()
+        || !commit(
+            new Batch()
+                .check(key, ifVersion(id.version()))
+                .delete(key)
+                .put(droppedKey(id), Bytes.EMPTY))) {
       return false;
     }
     ListCursor some = ListCursor.of(grantsOn(id)).limit(GRANTS_PER_BATCH);

@@ -22,9 +22,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's folder, held by one process at a time, and closed to other users. It is labelled with its node and cluster at first
- * use, so a mistyped path is refused before anything in it is opened. The label also keeps the
- * cluster's id, from when the node first learns it (I1).
+ * A node's folder, held by one process at a time, and closed to other users. It is labelled with
+ * its node and cluster at first use, so a mistyped path is refused before anything in it is opened.
+ * The label also keeps the cluster's id, from when the node first learns it (I1).
  */
 public final class DataFolder implements AutoCloseable {
   private static final String LABEL = "label";

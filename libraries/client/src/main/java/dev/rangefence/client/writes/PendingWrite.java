@@ -399,7 +399,8 @@ public final class PendingWrite<T> extends Operation<T> {
           if (deadline != null) {
             connection.ping();
           }
-          attemptNanos = Math.max(attemptNanos, Math.min(maxAttemptNanos, 2 * (repliedNanos - sentNanos)));
+          attemptNanos =
+              Math.max(attemptNanos, Math.min(maxAttemptNanos, 2 * (repliedNanos - sentNanos)));
           context.router.askAnother(connection, position() + refusals);
           keptAt = connection;
           neededNanos = Math.max(neededNanos, (repliedNanos - sentNanos) * 3 / 2);

@@ -214,7 +214,8 @@ final class Shard {
 
   WriteWindow writeWindowAt(long position) {
     return writeWindows.computeIfAbsent(
-        store.groupOf(position), _ -> new WriteWindow(loop.clock().nanos(), loop.clock()::wallMillis));
+        store.groupOf(position),
+        _ -> new WriteWindow(loop.clock().nanos(), loop.clock()::wallMillis));
   }
 
   FrontedKeys fronted() {

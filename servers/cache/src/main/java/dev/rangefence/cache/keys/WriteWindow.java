@@ -159,7 +159,8 @@ final class WriteWindow {
         nowNanos - acceptingNanos >= PROBE_AFTER_NANOS
             && baseNanos < MAX_BASE_NANOS
             && Math.floorMod(wallMillis.getAsLong(), PROBE_EVERY_MILLIS) < PROBE_MILLIS;
-    Sent sent = new Sent(cost + OVERHEAD_BYTES, nowNanos, calm || (probing && !wasProbing), probing);
+    Sent sent =
+        new Sent(cost + OVERHEAD_BYTES, nowNanos, calm || (probing && !wasProbing), probing);
     count(1, sent.bytes);
     return sent;
   }
