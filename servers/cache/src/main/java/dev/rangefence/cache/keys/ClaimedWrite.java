@@ -96,6 +96,21 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     if (mayGoOn()) {
       checks.start();
     }
+    if (unsent && !checks.isEmpty()) {
+      awaitChecks();
+    }
+  }
+
+  /**
+   * In a standing queue each write gets its claim just before its time is up. If it then held the
+   * claim for a check that it cannot outlast, so would the next, and none would commit.
+   */
+  private void awaitChecks() {
+    if (write.hasSpentMostOfItsTime()) {
+      refuse(Decline.UNAVAILABLE);
+    } else {
+      write.noteProgress();
+    }
   }
 
   @Override

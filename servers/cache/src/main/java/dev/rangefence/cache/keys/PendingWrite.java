@@ -30,6 +30,7 @@ final class PendingWrite {
   private final Clock clock;
   private final Timeouts timeouts;
   private final Runnable onTimer;
+  private final long arrivedNanos;
   private long deadlineNanos;
   private Timer timer;
 
@@ -52,7 +53,8 @@ final class PendingWrite {
     this.anyKey = request.transaction().anyKey();
     this.onReply = onReply;
     this.clock = clock;
-    this.deadlineNanos = clock.nanos() + MAX_WAIT_NANOS;
+    this.arrivedNanos = clock.nanos();
+    this.deadlineNanos = arrivedNanos + MAX_WAIT_NANOS;
     this.timeouts = timeouts;
     this.onTimer = () -> timeUp(onTimeUp, onStall);
     this.timer = timeouts.schedule(MAX_WAIT_NANOS, onTimer);
@@ -65,6 +67,12 @@ final class PendingWrite {
       deadlineNanos = clock.nanos() + MAX_WAIT_NANOS;
       timer = timeouts.schedule(MAX_WAIT_NANOS, onTimer);
     }
+  }
+
+  /** Whether it has waited for over three quarters of the time that its client gave it. */
+  boolean hasSpentMostOfItsTime() {
+    long nowNanos = clock.nanos();
+    return request.deadline().nanos() - nowNanos < (nowNanos - arrivedNanos) / 3;
   }
 
   /** Whether a refusal would be its end. */
