@@ -4,7 +4,8 @@
  * Any process may stall between any two steps, so pauses and prepared transactions are included.
  * The invariant: whatever an owner or a client may serve without asking is what SQL shows now.
  * The one exception is a commit that the database itself has lost, and it ends with the next commit.
- * Time appears only as "these leases have run out". front-snapshots.pml has reads of several keys.
+ * Time appears only as "these leases have run out". front-snapshots.pml has reads of several keys,
+ * and front-restores.pml has what the state and a receipt prove.
  *
  *   MOVE     the range moves, with a warm hand-over (M1)
  *   CRASH    the database crashes or is replaced by a copy, and may lose commits
@@ -28,7 +29,7 @@
 /* The database. */
 byte rows, state = 2, generations = 2, closings, life;
 bool intent[2];
-byte ticket[2], tickets, twins; /* twins is a set of tickets. */
+byte ticket[2], tickets, receipts; /* receipts is a set of tickets. */
 bool lost;                      /* It has lost a commit, and made none since. */
 byte lostUpTo;
 bool barred, lifted, rivalSits;
@@ -131,7 +132,7 @@ active [WRITERS] proctype writer() {
   if
   :: atomic { born == life && state > CLOSING -> tickets++; ticket[me] = tickets }
      if
-     :: atomic { born == life && twins & (1 << ticket[me]) -> ticket[me] = 0; goto told }
+     :: atomic { born == life && receipts & (1 << ticket[me]) -> ticket[me] = 0; goto told }
 #ifdef BUG_OPEN_GATE_IS_PROOF
      :: atomic { ticket[me] = 0; goto told }
 #endif
@@ -141,7 +142,7 @@ active [WRITERS] proctype writer() {
   fi;
   close(born == life);
 told:
-#ifdef BUG_INTENT_ENDS_WITH_TWIN
+#ifdef BUG_INTENT_ENDS_WITH_RECEIPT
   intent[me] = false;
 #else
   intent[me] = born == life;
@@ -192,11 +193,11 @@ end:
 #ifndef BUG_RECALL_NOT_AWAITED
        !recalling || !running;
 #endif
-#ifdef BUG_TWIN_IN_ANOTHER_SESSION
+#ifdef BUG_RECEIPT_IN_ANOTHER_SESSION
        session = life;
 #endif
        if
-       :: session == life -> twins = twins | (1 << seen)
+       :: session == life -> receipts = receipts | (1 << seen)
        :: else
        fi;
        seen = 0; session = 0
@@ -310,7 +311,7 @@ active proctype mover() {
 active proctype crash() {
   atomic {
     life++; closings++;
-    intent[0] = false; intent[1] = false; ticket[0] = 0; ticket[1] = 0; tickets = 0; twins = 0;
+    intent[0] = false; intent[1] = false; ticket[0] = 0; ticket[1] = 0; tickets = 0; receipts = 0;
     if
     :: rows != 0 -> rows = 0; lost = true; lostUpTo = generations
     :: skip
@@ -340,10 +341,13 @@ active proctype ddl() {
 #ifdef RIVAL
 active proctype rival() {
   byte upTo, closing;
-  barred = true; /* Only the holder of the seat opens a generation. */
+#ifdef BUG_RIVAL_ACKNOWLEDGES_AT_ONCE
+  receipts = 255;
+#endif
+  barred = true; /* It acknowledges only while the last opening is its own. */
 #ifndef BUG_RIVAL_DOES_NOT_CLOSE
   close(true);
 #endif
-  atomic { rivalSits = true; barred = false; twins = 255 } /* Its drops reach no server of ours. */
+  atomic { rivalSits = true; barred = false; receipts = 255 } /* Its drops reach no server of ours. */
 }
 #endif

@@ -36,6 +36,7 @@ public final class FrontAdmin implements AutoCloseable {
   }
 
   private static final String NO_PRIVILEGE = "42501";
+  private static final int SILENCE_MILLIS = 70_000;
 
   /** An array of names as SQL reads them: folded to small letters, unless they are quoted. */
   private static final String NAMES =
@@ -68,11 +69,8 @@ public final class FrontAdmin implements AutoCloseable {
   }
 
   private void install() throws SQLException {
-    if (!isGuarded()) {
-      installGuard();
-    }
-    if (!exists("rangefence_front")) {
-      session.run(Schemas.front());
+    if (!isGuarded() || !exists("rangefence_front")) {
+      setUp("DDL could go unseen without two event triggers");
     }
   }
 
@@ -85,7 +83,7 @@ public final class FrontAdmin implements AutoCloseable {
         """);
   }
 
-  private void installGuard() throws SQLException {
+  private void setUp(String why) throws SQLException {
     String role = session.text("select session_user").orElseThrow();
     try {
       session.run(Schemas.guardFor(role));
@@ -95,13 +93,13 @@ public final class FrontAdmin implements AutoCloseable {
       }
       throw new Refused(
           """
-          nothing was changed, since DDL could go unseen without two event triggers. Have a \
+          nothing was changed, since %s. Have a \
           superuser run the statement that this prints, in the same database, and then repeat \
           the command:
 
             rangefence front setup --role '%s'\
           """
-              .formatted(role.replace("'", "'\\''")),
+              .formatted(why, role.replace("'", "'\\''")),
           e);
     }
   }
@@ -114,8 +112,8 @@ public final class FrontAdmin implements AutoCloseable {
   /** Undoes {@link #pause}, and mends triggers that are missing or disabled. */
   public void resume(String name) {
     transact(() -> {
-      if (exists("rangefence_front") && !isGuarded()) {
-        installGuard();
+      if (exists("rangefence_front")) {
+        install();
       }
       session.run("select rangefence_front.resume(?)", name);
     });
@@ -123,16 +121,19 @@ public final class FrontAdmin implements AutoCloseable {
 
   /** With the last table go both schemas and the event triggers. So does an unused set-up. */
   public void remove(String name) {
-    String isEmpty = "not exists (select from rangefence_guard.fronted)";
+    String isEmpty = "not exists (select from rangefence_front.fronted)";
     transact(() -> {
-      if (!exists("rangefence_front") && !isGuarded()) {
+      if (!exists("rangefence_front")) {
         throw new Refused(Session.NOTHING_FRONTED, null);
       } else if (!isTrue(isEmpty)) {
         session.run("select rangefence_front.remove(?)", name);
       }
       if (isTrue(isEmpty)) {
-        session.run(
-            "drop schema if exists rangefence_front cascade; select rangefence_guard.uninstall()");
+        session.run("drop schema rangefence_front cascade");
+        // The guard has removed itself, unless its event triggers are off.
+        if (isTrue("has_schema_privilege(to_regnamespace('rangefence_guard'), 'usage')")) {
+          session.run("select rangefence_guard.uninstall()");
+        }
       }
     });
   }
@@ -143,17 +144,22 @@ public final class FrontAdmin implements AutoCloseable {
         return new Status(null, List.of());
       }
       Standing standing = FrontedDatabase.standing(session, null);
+      boolean outdated = Schemas.isOutdated(session);
       Optional<String> relay =
-          session.text(
-              "select server from rangefence_front.relay, rangefence_front.own_locks where objid ="
-                  + " 1");
+          outdated
+              ? Optional.empty()
+              : session.text(
+                  "select server from rangefence_front.relay where pid ="
+                      + " rangefence_front.relay_pid()");
       return new Status(
           relay.orElse(null),
           session.query(
               """
-              select name, rangefence_guard.table_of(f), array_to_string(key_columns, '/'), value_columns::text[]
-              from rangefence_guard.fronted f order by name
-              """,
+              select name, quote_ident(schema_name) || '.' || quote_ident(table_name),
+                array_to_string(key_columns, '/'), value_columns::text[]
+              from %s.fronted order by name
+              """
+                  .formatted(outdated ? "rangefence_guard" : "rangefence_front"),
               executed -> readTables(executed.getResultSet(), standing)));
     } catch (SQLException e) {
       throw new Refused(Session.describe(e), e);
@@ -183,11 +189,27 @@ public final class FrontAdmin implements AutoCloseable {
     return session.text("select 1 where " + condition).isPresent();
   }
 
-  /** The table's users queue behind a command that waits for its lock, so that gives up soon. */
+  /**
+   * The table's users queue behind a command that waits for its lock, so that gives up soon. But
+   * thousands of partitions take longer than a cache server's statements may.
+   */
+  private void begin() throws SQLException {
+    session.query(
+        "begin; set local lock_timeout = '5s'; set local statement_timeout = '60s'",
+        executed -> {
+          executed.getConnection().setNetworkTimeout(Runnable::run, SILENCE_MILLIS);
+          return true;
+        });
+  }
+
   private void transact(Step step) {
     try (session) {
-      session.run(
-          "begin; set local lock_timeout = '5s'; select pg_advisory_xact_lock(1380339200, 4)");
+      begin();
+      if (Schemas.isOutdated(session)) {
+        setUp("release 0.4.0 made the schemas in this database");
+      } else if (exists("rangefence_front")) {
+        session.run("lock table rangefence_front.command_lock in share update exclusive mode");
+      }
       step.run();
       session.run("commit");
     } catch (SQLException e) {

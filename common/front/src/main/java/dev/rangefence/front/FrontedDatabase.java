@@ -71,6 +71,15 @@ public final class FrontedDatabase implements FrontedStore {
   /** With no cluster, it is what the cluster that is served would be told. */
   static Standing standing(Session session, @Nullable ClusterId cluster) throws SQLException {
     try {
+      if (Schemas.isOutdated(session)) {
+        return session.query(
+            """
+            select 0 as generation, coalesce(array_agg(name), '{}') as names,
+              coalesce(array_agg(?::text), '{}') as problems from rangefence_guard.fronted
+            """,
+            executed -> readStanding(Session.onlyRow(executed)),
+            Schemas.OUTDATED);
+      }
       return session.query(
           "select * from rangefence_front.lease(?)",
           executed -> readStanding(Session.onlyRow(executed)),

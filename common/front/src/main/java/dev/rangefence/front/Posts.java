@@ -14,20 +14,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Reads the keys that waiting writers have spelled out in locks. writers.sql has the format. */
+/** Reads the keys that waiting writers have spelled out in locks. posts.sql has the format. */
 final class Posts {
-  /** One writer's request: once {@code keys} are dropped, it wants {@code twin} locked. */
-  record Post(long twin, List<Key> keys) {}
+  /** One writer's request: once {@code keys} are dropped, it wants {@code receipt} in its box. */
+  record Post(int pid, long receipt, List<Key> keys) {
+    int box() {
+      return pid % BOXES;
+    }
+  }
 
+  private static final int BOXES = 64;
   private static final int DATA_BITS = 48;
   private static final int DATA_BYTES = DATA_BITS / Byte.SIZE;
   private static final int FIRST_TICKET_SLOT = 128;
 
-  private final long secret;
   private final MessageDigest sha512;
 
-  Posts(long secret) {
-    this.secret = secret;
+  Posts() {
     try {
       this.sha512 = MessageDigest.getInstance("SHA-512");
     } catch (NoSuchAlgorithmException e) {
@@ -36,7 +39,7 @@ final class Posts {
   }
 
   /** Takes each lock with the process that holds it. */
-  List<Post> read(Integer[] pids, Long[] locks) {
+  List<Post> read(long secret, Integer[] pids, Long[] locks) {
     Map<Integer, List<Long>> byProcess = new HashMap<>();
     for (int i = 0; i < pids.length; i++) {
       byProcess.computeIfAbsent(pids[i], _ -> new ArrayList<>()).add(locks[i]);
@@ -46,8 +49,7 @@ final class Posts {
       held.sort(null);
       if (isWhole(held)) {
         long ticket = held.removeLast() & ((1L << DATA_BITS) - 1);
-        long twin = ((long) (pid & Short.MAX_VALUE) << DATA_BITS) | ticket;
-        posts.add(new Post(twin, keys(ticket, held)));
+        posts.add(unmask(pid, stream(secret, ticket, pid, held.size()), held));
       }
     });
     return posts;
@@ -65,23 +67,33 @@ final class Posts {
     return Byte.toUnsignedInt((byte) (lock >>> DATA_BITS));
   }
 
-  private List<Key> keys(long ticket, List<Long> parts) {
+  private ByteBuffer stream(long secret, long ticket, int pid, int parts) {
+    int blocks = Math.ceilDiv(Long.BYTES + parts * DATA_BYTES, sha512.getDigestLength());
+    ByteBuffer stream = ByteBuffer.allocate(blocks * sha512.getDigestLength());
+    ByteBuffer seed = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES);
+    for (int block = 0; block < blocks; block++) {
+      seed.clear().putLong(secret).putLong(ticket).putInt(pid).putInt(block);
+      stream.put(sha512.digest(seed.array()));
+    }
+    return stream.flip();
+  }
+
+  /** Any user can take such locks. They then spell nonsense, whose receipt no writer wants. */
+  private static Post unmask(int pid, ByteBuffer stream, List<Long> parts) {
+    long receipt = stream.getLong();
     ByteBuffer text = ByteBuffer.allocate(parts.size() * DATA_BYTES);
-    ByteBuffer seed = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES);
-    ByteBuffer mask = ByteBuffer.allocate(0);
-    int block = 0;
     for (long part : parts) {
       for (int shift = DATA_BITS - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-        if (!mask.hasRemaining()) {
-          seed.clear().putLong(secret).putLong(ticket).putInt(block++);
-          mask = ByteBuffer.wrap(sha512.digest(seed.array()));
-        }
-        text.put((byte) ((part >>> shift) ^ mask.get()));
+        text.put((byte) ((part >>> shift) ^ stream.get()));
       }
     }
-    return Arrays.stream(new String(text.array(), UTF_8).split("\0", -1))
-        .filter(key -> !key.isEmpty())
-        .map(key -> Key.of(Fronted.PREFIX + key))
-        .toList();
+    List<Key> keys =
+        Arrays.stream(new String(text.array(), UTF_8).split("\0", -1))
+            .filter(key -> !key.isEmpty())
+            .map(key -> Fronted.PREFIX + key)
+            .filter(key -> key.getBytes(UTF_8).length <= Fronted.MAX_KEY_BYTES)
+            .map(Key::of)
+            .toList();
+    return new Post(pid, receipt, keys);
   }
 }

@@ -19,6 +19,17 @@ final class Relay implements AutoCloseable {
   private static final Logger LOG = System.getLogger(Relay.class.getName());
   private static final long PAUSE_MILLIS = 250;
 
+  /** Once no server of 0.4.0 relays, its writers would wait for a relay in vain. */
+  private static final String CLOSE_OUTDATED =
+      """
+      do $$ begin
+        set local search_path = rangefence_guard, pg_temp;
+        if exists (select from pg_event_trigger where evtfoid = to_regproc('rangefence_guard.after_ddl')) then
+          perform close_generation() where pg_try_advisory_xact_lock(1380339200, 1);
+        end if;
+      end $$
+      """;
+
   private final Session session;
   private final Owners owners;
   private final Thread thread;
@@ -50,12 +61,14 @@ final class Relay implements AutoCloseable {
     while (cluster != null && cluster.equals(owners.cluster())) {
       // The database frees the seat of a process that is paused or cut off.
       session.run("set idle_session_timeout = '1500ms'");
-      Optional<String> secret =
-          session.text("select rangefence_front.sit(?, ?)", cluster.random(), owners.name());
-      if (secret.isPresent()) {
+      if (Schemas.isOutdated(session)) {
+        session.run(CLOSE_OUTDATED);
+      } else if (session
+          .text("select 1 where rangefence_front.sit(?)", owners.name())
+          .isPresent()) {
         LOG.log(Level.INFO, "this server is now the relay for the fronted tables");
         lastFailure = "";
-        relay(cluster, new Rounds(session, owners, Long.parseLong(secret.get())));
+        relay(cluster, new Rounds(session, owners, cluster));
         return;
       }
       Thread.sleep(PAUSE_MILLIS);
@@ -68,7 +81,10 @@ final class Relay implements AutoCloseable {
     while (cluster.equals(owners.cluster()) && !Thread.currentThread().isInterrupted()) {
       rounds.turn();
       if (trouble.isDone() && System.nanoTime() - tendNanos >= 0) {
-        session.run("select rangefence_front.tend(?)", trouble.resultNow().orElse(null));
+        session.run(
+            "select rangefence_front.tend(?, ?)",
+            cluster.random(),
+            trouble.resultNow().orElse(null));
         trouble = owners.trouble();
         tendNanos = System.nanoTime() + MILLISECONDS.toNanos(PAUSE_MILLIS);
       }

@@ -2,15 +2,18 @@ package dev.rangefence.front;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.front.Posts.Post;
 import dev.rangefence.store.FrontedStore.Owners;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -28,39 +31,38 @@ final class Rounds {
 
   private final Session session;
   private final Owners owners;
-  private final Posts posts;
+  private final ClusterId cluster;
+  private final Posts posts = new Posts();
 
-  /** By twin. */
-  private final Map<Long, CompletableFuture<Void>> drops = new HashMap<>();
+  /** The longest unacknowledged first. */
+  private final SequencedMap<Post, CompletableFuture<Void>> drops = new LinkedHashMap<>();
 
-  private final Set<Long> locked = new HashSet<>();
-  private final Set<Long> waiting = new HashSet<>();
+  private Set<Post> waiting = Set.of();
   private int gate;
-  private boolean hasBell;
 
-  Rounds(Session session, Owners owners, long secret) {
+  Rounds(Session session, Owners owners, ClusterId cluster) {
     this.session = session;
     this.owners = owners;
-    this.posts = new Posts(secret);
+    this.cluster = cluster;
   }
 
   /** Returns after one round, or after 200 ms without a writer. */
   void turn() throws SQLException, InterruptedException {
-    List<Posts.Post> seen =
+    List<Post> done = toAcknowledge();
+    List<Post> seen =
         session.query(
             "select * from rangefence_front.turn(?, ?, ?, ?)",
             this::read,
-            toAcknowledge(),
-            takeSpent(),
-            gate,
-            hasBell);
+            cluster.random(),
+            done.stream().mapToInt(Post::pid).toArray(),
+            done.stream().mapToLong(Post::receipt).toArray(),
+            gate);
     List<CompletableFuture<Void>> started = new ArrayList<>();
-    waiting.clear();
-    for (Posts.Post post : seen) {
-      waiting.add(post.twin());
-      if (!drops.containsKey(post.twin())) {
+    waiting = Set.copyOf(seen);
+    for (Post post : seen) {
+      if (!drops.containsKey(post)) {
         started.add(owners.drop(post.keys()));
-        drops.put(post.twin(), started.getLast());
+        drops.put(post, started.getLast());
       }
     }
     drops.entrySet().removeIf(drop -> drop.getValue().isDone() && !waiting.contains(drop.getKey()));
@@ -72,27 +74,24 @@ final class Rounds {
     }
   }
 
-  private long[] toAcknowledge() {
-    return drops.entrySet().stream()
-        .filter(drop -> drop.getValue().state() == Future.State.SUCCESS)
-        .mapToLong(Map.Entry::getKey)
-        .filter(twin -> waiting.contains(twin) && !locked.contains(twin))
-        .toArray();
+  /** A box holds one receipt, so the writers who share one take turns. */
+  private List<Post> toAcknowledge() {
+    Map<Integer, Post> byBox = new HashMap<>();
+    drops.forEach((post, drop) -> {
+      if (drop.state() == Future.State.SUCCESS && waiting.contains(post)) {
+        byBox.putIfAbsent(post.box(), post);
+      }
+    });
+    byBox.values().forEach(post -> drops.putLast(post, drops.get(post)));
+    return List.copyOf(byBox.values());
   }
 
-  private long[] takeSpent() {
-    long[] spent =
-        locked.stream().filter(twin -> !waiting.contains(twin)).mapToLong(twin -> twin).toArray();
-    locked.retainAll(waiting);
-    return spent;
-  }
-
-  private List<Posts.Post> read(PreparedStatement executed) throws SQLException {
+  private List<Post> read(PreparedStatement executed) throws SQLException {
     ResultSet row = Session.onlyRow(executed);
     gate = row.getInt("gate");
-    hasBell = row.getBoolean("has_bell");
-    locked.addAll(List.of((Long[]) row.getArray("locked").getArray()));
     return posts.read(
-        (Integer[]) row.getArray("pids").getArray(), (Long[]) row.getArray("posts").getArray());
+        row.getLong("secret"),
+        (Integer[]) row.getArray("pids").getArray(),
+        (Long[]) row.getArray("posts").getArray());
   }
 }

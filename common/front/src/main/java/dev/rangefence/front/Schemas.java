@@ -2,58 +2,51 @@ package dev.rangefence.front;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * The two schemas in a fronted database. A superuser owns {@code rangefence_guard}, which has all
- * that the event triggers run. The fronting role owns {@code rangefence_front}, which has all that
- * writers and cache servers run. The second calls the first, and never the reverse (F9).
+ * The two schemas in a fronted database. The fronting role owns {@code rangefence_front}, which has
+ * the state and all that writers and cache servers run. A superuser owns {@code rangefence_guard},
+ * which has all that the event triggers run. Neither calls the other (F9, F13).
  */
 public final class Schemas {
-  private static final String FORMAT = "Rangefence's fronted tables, format 1";
+  /** Why the tables of a database that 0.4.0 has fronted are not served from memory. */
+  static final String OUTDATED =
+      "release 0.4.0 made its triggers, so a superuser must run 'rangefence front setup' again";
+
+  private static final String FORMAT = script("format");
 
   private Schemas() {}
 
   /**
-   * The one statement that a superuser runs to let {@code role} front tables. Run again, it mends
-   * the event triggers.
+   * The one statement that a superuser runs to let {@code role} front tables. Run again, it makes
+   * both schemas and all triggers anew, from any format up to this one.
    */
   public static String guardFor(String role) {
     if (role.contains("$setup")) {
       throw new IllegalArgumentException("a role's name cannot contain $setup");
     }
+    String inBoth = scripts("generations", "tables", "privileges");
     return script("setup")
         .formatted(
             "E'" + role.replace("\\", "\\\\").replace("'", "''") + "'",
-            creating("rangefence_guard", "", "generations", "tables", "ddl", "grants"));
+            FORMAT,
+            "set local search_path = rangefence_front, pg_temp;\n"
+                + scripts("state")
+                + inBoth
+                + scripts("posts", "writers", "commands", "relay", "leases", "reads"),
+            "set local search_path = rangefence_guard, pg_temp;\n" + inBoth + scripts("ddl"));
   }
 
-  /** The statement by which the fronting role makes its own schema. */
-  static String front() {
-    return "do $setup$ begin execute $schema$%s$schema$; end $setup$"
-        .formatted(
-            creating(
-                "rangefence_front", "rangefence_guard, ", "writers", "commands", "relay", "reads"));
-  }
-
-  private static String creating(String schema, String calls, String... scripts) {
-    StringBuilder text =
-        new StringBuilder(
-            """
-            create schema %1$s;
-            comment on schema %1$s is $$%2$s$$;
-            set local search_path = %1$s, %3$spg_temp;
-            """
-                .formatted(schema, FORMAT, calls));
-    for (String name : scripts) {
-      text.append('\n').append(script(name));
-    }
-    return text.append("set local search_path to default;\n").toString();
+  private static String scripts(String... names) {
+    return Stream.of(names).map(name -> "\n" + script(name)).collect(joining());
   }
 
   private static String script(String name) {
@@ -64,22 +57,28 @@ public final class Schemas {
     }
   }
 
+  /** Whether the schemas are those of 0.4.0, which can be read through, but may miss a commit. */
+  static boolean isOutdated(Session session) throws SQLException {
+    return format(session) == 1;
+  }
+
+  private static int format(Session session) throws SQLException {
+    return Integer.parseInt(session.text(FORMAT).orElseThrow());
+  }
+
   /**
-   * Throws if a schema is another release's, or if this session would run another role's code. A
-   * relay of another role could not be woken by writers either.
+   * Throws if the schemas are a later release's, or if this session would run another role's code.
+   * A relay of another role could not be woken by writers either.
    */
   static void check(Session session) throws SQLException {
     Optional<String> objection =
-        session.text(
-            """
-            select min(case
-              when obj_description(oid, 'pg_namespace') is distinct from ?
-                then pg_catalog.format('the schema %s was not made by this release', nspname)
-              when nspname = 'rangefence_front' and pg_get_userbyid(nspowner) <> session_user
-                then pg_catalog.format('log in as %s, the role that fronts this database', nspowner::regrole) end)
-            from pg_namespace where nspname in ('rangefence_front', 'rangefence_guard')
-            """,
-            FORMAT);
+        format(session) < 0
+            ? Optional.of("the schema rangefence_front was not made by this release")
+            : session.text(
+                """
+                select pg_catalog.format('log in as %s, the role that fronts this database', nspowner::regrole)
+                from pg_namespace where nspname = 'rangefence_front' and pg_get_userbyid(nspowner) <> session_user
+                """);
     if (objection.isPresent()) {
       throw new SQLException(objection.get(), Session.WRONG_SCHEMA);
     }

@@ -10,18 +10,26 @@ begin
   return f;
 end $$;
 
--- An expression for the key of a row, less "sql/". It is null if a part is.
+create function save(f fronted) returns void language plpgsql as $$
+begin
+  execute format('create or replace function rangefence_front.%I() returns void language sql as %L',
+    'definition_' || f.name, '--' || to_json(f));
+end $$;
+
+-- An expression for the key of a row, less "sql/". It is null if a part is. Each column is quoted, since
+-- PL/pgSQL reserves words that SQL does not. Unlike a cast, concat() runs no function that a user wrote.
 create function key_expression(f fronted, of_row text) returns text language sql stable
   return (select quote_literal(f.name) || string_agg(format(
-      case when n = cardinality(f.key_columns) then $e$ || '/' || (%s.%I::text collate "C")$e$
-      else $e$ || '/' || replace(replace(%s.%I::text collate "C", '%%', '%%25'), '/', '%%2F')$e$ end,
-      of_row, part), '' order by n)
+      case when n = cardinality(f.key_columns) then $e$ || '/' || %s$e$
+      else $e$ || '/' || replace(replace(%s, '%%', '%%25'), '/', '%%2F')$e$ end,
+      format('(case when %1$s."%2$s" is not null then concat(%1$s."%2$s") end collate "C")',
+        of_row, replace(part, '"', '""'))), '' order by n)
     from unnest(f.key_columns) with ordinality u(part, n));
 
 create function define_trigger(f fronted) returns void language plpgsql as $$
 begin
-  execute format('create function rangefence_front.%I() returns trigger language plpgsql security definer
-      set search_path from current set lock_timeout = 0 as %L',
+  execute format('create or replace function rangefence_front.%I() returns trigger language plpgsql
+      security definer set search_path from current set lock_timeout = 0 set exit_on_error = off as %L',
     'changed_' || f.name,
     format($body$
       declare was text; became text; done text;
@@ -31,40 +39,57 @@ begin
           was := %s;
           became := %s;
         exception
-          when undefined_column then null; -- Nothing is kept until the column is back.
-          when datatype_mismatch then execute %L into was, became using old, new; -- This session's plan is old.
+          when datatype_mismatch then -- This session's plan is old.
+            begin
+              execute %L into was, became using old, new;
+            exception when others then
+              done := lose_key(%4$L);
+            end;
+          when others then done := lose_key(%4$L);
         end;
         done := note(convert_to(was, 'UTF8'));
         if became is distinct from was then done := note(convert_to(became, 'UTF8')); end if;
         return null;
       end $body$,
       key_expression(f, 'old'), key_expression(f, 'new'),
-      format('select %s, %s', key_expression(f, '($1)'), key_expression(f, '($2)'))));
+      format('select %s, %s', key_expression(f, '($1)'), key_expression(f, '($2)')), f.name));
 end $$;
 
+-- The owner of a table could make this role run its code, in a cast or a view.
+create function is_owned(f fronted) returns boolean language sql stable
+  return not exists (select from tree(f) part join pg_class c on c.oid = part
+    where not (pg_has_role(relowner, current_user, 'member') and pg_has_role(relowner, 'usage')));
+
 -- Makes or mends the triggers. Its lock waits for the transactions that wrote without them.
+create function arm(f fronted) returns void language plpgsql as $$
+declare
+  former regclass;
+begin
+  execute format('lock table %s in share row exclusive mode', table_of(f));
+  -- A table that had the name before may be a partition by now, and its trigger would be in the way.
+  for former in select tgrelid from pg_trigger join pg_class c on c.oid = tgrelid
+      where tgname = trigger_name(f, 'row') and tgparentid = 0 and tgrelid <> table_of(f)::regclass
+        and pg_has_role(relowner, 'usage') loop
+    execute format('drop trigger %I on %s', trigger_name(f, 'row'), former);
+  end loop;
+  execute format('create or replace trigger %I after insert or update or delete on %s
+    for each row execute function %I()', trigger_name(f, 'row'), table_of(f), 'changed_' || f.name);
+  perform arm_truncate(f, part) from unnest(array(select tree(f))) part;
+  execute format('alter table %s %s trigger %I',
+    table_of(f), case when f.paused then 'disable' else 'enable always' end, trigger_name(f, 'row'));
+end $$;
+
 create function resume(wanted text) returns void language plpgsql set search_path from current as $$
 declare
   f fronted := named(wanted);
-  row_trigger name := 'rangefence_row_' || f.name;
+  problem text := coalesce(guard_problem(), unfitness(f));
 begin
-  if not has_event_triggers() then raise 'the event triggers are missing'; end if;
-  if unfitness(f) is not null then raise '%', unfitness(f); end if;
-  -- The owner could make this role run its code, in a cast or a view.
-  if exists (select from pg_class where oid in (select tree(f)) and not pg_has_role(relowner, current_user, 'member')) then
-    raise 'log in as the role that owns % and its partitions', table_of(f);
-  end if;
+  if problem is not null then raise '%', problem; end if;
+  if not is_owned(f) then raise 'log in as the role that owns % and its partitions', table_of(f); end if;
   perform suspend();
-  execute format('lock table %s in share row exclusive mode', table_of(f));
-  if not exists (select from pg_trigger where tgrelid = table_of(f)::regclass and tgname = row_trigger) then
-    execute format('create constraint trigger %I after insert or update or delete on %s
-      deferrable initially deferred for each row execute function %I()',
-      row_trigger, table_of(f), 'changed_' || f.name);
-  end if;
-  perform define_reader(f);
-  perform arm_truncate(f, part) from unnest(array(select tree(f))) part;
-  execute format('alter table %s enable always trigger %I', table_of(f), row_trigger);
-  update fronted set paused = false where name = wanted;
+  f.paused := false;
+  perform save(f), define_trigger(f), define_reader(f), arm(f), mend_signals(), shut_others_out();
+  if not has_flush() then alter table last_word enable always trigger flush; end if;
 end $$;
 
 create function pause(wanted text) returns void language plpgsql set search_path from current as $$
@@ -72,8 +97,28 @@ declare
   f fronted := named(wanted);
 begin
   perform suspend();
-  execute format('alter table %s disable trigger %I', table_of(f), 'rangefence_row_' || f.name);
-  update fronted set paused = true where name = wanted;
+  execute format('alter table %s disable trigger %I', table_of(f), trigger_name(f, 'row'));
+  f.paused := true;
+  perform save(f);
+end $$;
+
+-- Fronts again what the schema that this one replaces had fronted.
+create function adopt(definitions json[]) returns void language plpgsql set search_path from current as $$
+declare
+  f fronted;
+begin
+  for f in select r.* from unnest(definitions) d, json_populate_record(null::fronted, d) r loop
+    perform suspend(), save(f), define_trigger(f), define_reader(f);
+    if unfitness(f) is not null then
+      raise warning 'sql/% is not served from memory: %', f.name, unfitness(f);
+    elsif is_owned(f) then
+      perform arm(f);
+    else
+      raise warning 'sql/% is not served from memory: % does not own % and its partitions',
+        f.name, current_user, table_of(f);
+    end if;
+  end loop;
+  perform shut_others_out();
 end $$;
 
 -- With no value columns, it takes all that the table has now.
@@ -89,27 +134,24 @@ begin
   elsif cardinality(key_columns) = 0 then
     raise 'a key needs at least one column';
   end if;
-  insert into fronted
-    select wanted, n.nspname, c.relname, key_columns,
+  select wanted, n.nspname, c.relname, key_columns,
       array(select kind_of(a.atttypid, a.attcollation) from unnest(key_columns) with ordinality u(part, n)
         left join pg_attribute a on a.attrelid = target and a.attname = part order by u.n),
       coalesce(nullif(value_columns, '{}'), array(select attname from pg_attribute
-        where attrelid = target and attnum > 0 and not attisdropped order by attnum))
-    from pg_class c join pg_namespace n on n.oid = c.relnamespace where c.oid = target
-    returning * into strict f;
-  if unfitness(f) is not null then raise '%', unfitness(f); end if;
-  perform define_trigger(f), resume(wanted);
+        where attrelid = target and attnum > 0 and not attisdropped order by attnum)), false
+    into strict f from pg_class c join pg_namespace n on n.oid = c.relnamespace where c.oid = target;
+  perform save(f), resume(wanted);
 end $$;
 
 create function remove(wanted text) returns void language plpgsql set search_path from current as $$
 declare
   f fronted := named(wanted);
 begin
-  perform suspend();
+  perform suspend(), set_config('rangefence_front.suspended', 'on', true);
   if exists (select from tree(f)) then
     -- The parent first, as queries do. The order of DROP deadlocks with them.
     execute format('lock table %s', table_of(f));
   end if;
-  delete from fronted where name = wanted;
-  execute format('drop function %I, %I cascade', 'changed_' || f.name, 'rows_' || f.name);
+  execute format('drop function if exists %I, %I, %I cascade',
+    'definition_' || f.name, 'changed_' || f.name, 'rows_' || f.name);
 end $$;

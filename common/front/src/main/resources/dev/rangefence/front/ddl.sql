@@ -1,12 +1,5 @@
 -- The event triggers (F9). DDL that changes a fronted table's shape commits while no lease runs.
-
--- A partition inherits the row trigger, but not the one for TRUNCATE.
-create function arm_truncate(f fronted, part regclass) returns void language plpgsql as $$
-begin
-  execute format('create or replace trigger %I before truncate on %s execute function rangefence_front.%I()',
-    'rangefence_truncate_' || f.name, part, 'changed_' || f.name);
-  execute format('alter table only %s enable always trigger %I', part, 'rangefence_truncate_' || f.name);
-end $$;
+-- They run in everybody's session, and so call nothing that a lesser role could replace.
 
 -- DETACH PARTITION CONCURRENTLY hides the partition's rows in a commit of its own, long before the
 -- command ends. It cannot run in a function, and keywords cannot be escaped, so the text of the query
@@ -15,40 +8,83 @@ create function before_ddl() returns event_trigger
 language plpgsql security definer set search_path from current set lock_timeout = 0 as $$
 begin
   if tg_tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently' then
-    perform pg_advisory_xact_lock_shared(1380339200, 2); -- Its table may be fronted while it waits for a lock.
-    if exists (select from fronted f where 1 < (select count(*) from tree(f))) then perform suspend(); end if;
+    -- Its table may be fronted while it waits for a lock.
+    lock table rangefence_front.open_ddl in row exclusive mode;
+    -- PostgreSQL has not yet checked the user's right.
+    if exists (select from fronted f, tree(f) part join pg_class c on c.oid = part
+        where c.relkind = 'p' and pg_has_role(session_user, c.relowner, 'member')) then
+      perform suspend();
+    end if;
   end if;
+end $$;
+
+-- With the schema go the event triggers. Anybody may call it, since it does nothing while it guards anything.
+create function uninstall() returns void language plpgsql security definer set search_path from current
+set client_min_messages = warning as $$
+begin
+  if to_regnamespace('rangefence_front') is not null then raise 'rangefence_front is still in use'; end if;
+  drop schema rangefence_guard cascade;
+end $$;
+
+-- A restore without privileges lets anybody put our functions on a table of its own.
+create function refuse_if_foreign(made oid) returns void language plpgsql as $$
+begin
+  if exists (select from pg_trigger where oid = made
+      and (pg_identify_object('pg_proc'::regclass, tgfoid, 0)).schema = 'rangefence_front'
+      and has_schema_privilege((select relowner from pg_class c where c.oid = tgrelid), 'rangefence_front', 'create')
+        is not true) then
+    raise insufficient_privilege using message = 'Rangefence''s triggers are only for the fronting role''s tables';
+  end if;
+end $$;
+
+-- A partition inherits the row trigger, but not the one for TRUNCATE.
+create function arm_new_partition(part oid) returns void language plpgsql as $$
+declare
+  f fronted;
+begin
+  for f in select * from fronted loop
+    if exists (select from pg_trigger
+          where tgrelid = part and tgname = trigger_name(f, 'row') and tgfoid = trigger_function(f))
+        and not exists (select from pg_trigger where tgrelid = part and tgname = trigger_name(f, 'truncate')) then
+      begin
+        perform arm_truncate(f, part);
+      exception when others then
+        raise warning 'sql/% is read from the database until "rangefence front resume %": %',
+          f.name, f.name, sqlerrm;
+      end;
+    end if;
+  end loop;
 end $$;
 
 -- It compares the shape with the one that the generation was opened on, which no snapshot hides. So a
 -- transaction whose snapshot is too old to show a fronted table finds a difference too. While none is
 -- open there is nothing to compare with, and suspending costs little.
-create function after_ddl() returns event_trigger
-language plpgsql security definer set search_path from current set jit = off set lock_timeout = 0 as $$
-declare
-  f fronted;
-  part oid;
+create function after_ddl() returns event_trigger language plpgsql security definer
+set search_path from current set jit = off set lock_timeout = 0 set exit_on_error = off
+set quote_all_identifiers = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
 begin
+  if to_regnamespace('rangefence_front') is null and starts_with(tg_tag, 'DROP') then
+    -- The state is gone, so no lease is given. "front remove" has outwaited the others already.
+    if current_setting('rangefence_front.suspended', true) is distinct from 'on' then
+      perform pg_sleep(0.05) from generate_series(1, 46);
+    end if;
+    perform uninstall();
+    return;
+  end if;
+  perform refuse_if_foreign(objid) from pg_event_trigger_ddl_commands() where command_tag = 'CREATE TRIGGER';
   if (select bool_and(schema_name is not distinct from 'pg_temp') from pg_event_trigger_ddl_commands()) then
     return;
   end if;
   -- DDL that is harmless to this generation's tables may not be to those of the next, so none may open.
-  perform pg_advisory_xact_lock_shared(1380339200, 2);
-  if state() > 0 and shape() = pg_sequence_last_value('opened_on') then return; end if;
+  lock table rangefence_front.open_ddl in row exclusive mode;
+  if state() > 0 and shape() = opened('shape') then return; end if;
   perform suspend();
-  if tg_tag in ('CREATE TABLE', 'ALTER TABLE') then
-    for f in select * from fronted loop
-      for part in select tree(f) loop
-        if is_armed(f, part, 'row') and not exists (select from pg_trigger
-            where tgrelid = part and tgname = 'rangefence_truncate_' || f.name) then
-          begin
-            perform arm_truncate(f, part);
-          exception when others then
-            raise warning 'sql/% is read from the database until "rangefence front resume %": %',
-              f.name, f.name, sqlerrm;
-          end;
-        end if;
-      end loop;
-    end loop;
-  end if;
+  perform arm_new_partition(part) from pg_event_trigger_ddl_commands(), tree(objid) part
+    where command_tag in ('CREATE TABLE', 'ALTER TABLE') and classid = 'pg_class'::regclass
+      and exists (select from pg_trigger where tgrelid = part and starts_with(tgname, 'rangefence_')
+        group by tgfoid having count(*) = 1);
 end $$;
+
+select shut_others_out();
+grant usage on schema rangefence_guard to public;
+grant execute on function uninstall to public;

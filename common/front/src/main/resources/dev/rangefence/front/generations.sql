@@ -2,66 +2,74 @@
 --
 --   open --a writer gives up, or DDL--> closing --2.3 s--> closed --the relay--> open
 --
--- Advisory locks, with C = 1380339200: (C, 1) is the relay's seat, (C, 2) bars opening, (C, 3) guards
--- the state, (C, 4) orders operators, and (C, 16..23) are the intent on all keys. (C + 1, n) is the
--- gate of round n, and (C + 2, n) its bell. writers.sql has the rest.
---
--- A block that ends in the error RF999 gives back the locks that it took. A session lock would
--- outlive a cancel, in a session that a pooler then hands to somebody else.
-
--- Sequences ignore snapshots and rollbacks. These are unlogged, so a crash or a promotion resets them.
--- Nothing calls nextval, which would change what the application's lastval() returns.
-create unlogged sequence state minvalue -9223372036854775808;
-create unlogged sequence opened_on minvalue -9223372036854775808;
-create unlogged sequence served_cluster minvalue -9223372036854775808;
-
-create function random_bits() returns bigint language sql volatile
-  return uuid_hash_extended(gen_random_uuid(), 0) & 4611686018427387903;
+-- The event triggers have a copy of this file. So it only locks the fronting role's objects, sets them
+-- and reads their text. To select from one, or call one, would run that role's code.
 
 -- Tells this run of this server, on this copy of the schema, from any other. A dump or a cold copy
--- keeps the state, and must not pass for the original. A backend's crash keeps this, but resets the state.
+-- keeps the state, and must not pass for the original.
 create function instance() returns bigint language sql stable
-  return hashtextextended(pg_relation_filepath('state'),
+  return hashtextextended(pg_relation_filepath('rangefence_front.state'),
     (extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint) & 4611686018427387903;
 
--- Above 0 it is open. Any other value but closed() is one closing.
+-- What the relay recorded when it last opened a generation: an id, its cluster, shape and kept names.
+-- That is a function's text, which no snapshot hides and no restore of data sets back.
+create function opening() returns text language sql volatile
+  return split_part(pg_get_functiondef('rangefence_front.last_opening()'::regprocedure), '--', 2);
+create function opened(field text) returns bigint language sql volatile
+  return (opening()::json ->> field)::bigint;
+
+-- Above 0, writers ask the relay. Up to 46 below closed(), it counts the naps that a closing has left.
+-- Any other value starts a closing, as does one that was restored from before the last opening.
 create function state() returns bigint language sql volatile
-  return coalesce(pg_sequence_last_value('state'), 0);
-create function closed() returns bigint language sql stable return -1 - instance();
+  return coalesce(pg_sequence_last_value('rangefence_front.state'), 0);
+create function closed() returns bigint language sql volatile
+  return -1 - (hashtextextended(opening(), instance()) & 4611686018427387903);
 
--- What cache servers call the generation, or 0 if none is open.
-create function generation(state bigint) returns bigint language sql stable
-  return case when state > 0 then (state # instance()) | 4611686018427387904 else 0 end;
-
-create function swap_state(expected bigint, next bigint) returns void
-language plpgsql set lock_timeout = 0 as $$
-begin
-  perform pg_advisory_xact_lock(1380339200, 3);
-  if state() = expected then perform setval('state', next); end if;
-  raise sqlstate 'RF999';
-exception when sqlstate 'RF999' then null;
-end $$;
-
--- Ends the generation, and returns once every lease from before the call has run out.
-create function close_generation() returns void language plpgsql as $$
+-- Ends the generation, and returns true once every lease from before the call has run out.
+-- With spare_open, it returns false at once if it finds a generation open.
+--
+-- It waits in naps, so that a step of the wall clock shortens only one. The state counts them, so those
+-- of a caller that is cancelled are not lost.
+create function close_generation(spare_open boolean default false) returns boolean
+language plpgsql set lock_timeout = 0 set exit_on_error = off as $$
 declare
-  closing bigint := state();
+  naps constant int := 46;
+  first_opening text;
+  closed bigint;
+  found_state bigint;
+  seen bigint;
 begin
-  while closing >= 0 loop
-    perform swap_state(closing, -1 - random_bits());
-    closing := state();
+  for nap in 0 .. naps loop
+    if nap > 0 then perform pg_sleep(0.05); end if;
+    begin
+      lock table rangefence_front.state_lock in share update exclusive mode; -- It refreshes the catalog too.
+      first_opening := coalesce(first_opening, opening());
+      closed := closed();
+      found_state := state();
+      if found_state = closed or opening() <> first_opening then
+        seen := closed;
+      elsif found_state <= 0 or nap > 0 or not spare_open then
+        seen := case
+          when found_state = seen then seen + 1
+          when found_state between closed - naps and closed then found_state
+          else closed - naps end;
+        -- A read-only transaction can set nothing, but its own naps will do if no lease is being given.
+        if found_state > 0 or not current_setting('transaction_read_only')::boolean then
+          perform setval('rangefence_front.state', seen);
+        end if;
+      end if;
+      raise sqlstate 'RF999';
+    exception when sqlstate 'RF999' then
+      if seen is null then return false; end if;
+      exit when seen = closed;
+    end;
   end loop;
-  -- In slices, so that a step of the wall clock shortens only one.
-  for nap in 1 .. 46 loop
-    if closing = closed() or state() <> closing then return; end if;
-    perform pg_sleep(0.05);
-  end loop;
-  perform swap_state(closing, closed());
+  return true;
 end $$;
 
 -- No lease runs from its return until this transaction ends.
 create function suspend() returns void language plpgsql set lock_timeout = 0 as $$
 begin
-  perform pg_advisory_xact_lock_shared(1380339200, 2);
+  lock table rangefence_front.open_ddl in row exclusive mode;
   perform close_generation();
 end $$;

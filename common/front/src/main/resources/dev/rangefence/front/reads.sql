@@ -1,40 +1,4 @@
--- What cache servers call to get leases and values (F5 to F7). Keys come without "sql/".
-
--- Why nothing is kept just now, or null.
-create function trouble(state bigint, cluster bigint) returns text language plpgsql as $$
-begin
-  if cluster <> pg_sequence_last_value('served_cluster') then
-    return 'the database serves another cluster';
-  elsif state > 0 then
-    return null;
-  elsif state <> closed() then
-    return 'a generation has just ended, and its leases are running out';
-  elsif not exists (select from own_locks where objid = 1) then
-    return 'no cache server is the relay';
-  elsif exists (select from own_locks where objid = 2 and mode = 'ShareLock') then
-    return 'a transaction with DDL or TRUNCATE is open';
-  end if;
-  return coalesce((select min(r.trouble) from relay r), 'the relay is about to open a generation');
-end $$;
-
--- One row. The caller counts the lease from before it asked. A null cluster only looks.
-create function lease(cluster bigint, out generation bigint, out names text[], out problems text[])
-language plpgsql set search_path from current as $$
-declare
-  state bigint := state(); -- First: whatever changes after this closes it, and outwaits the lease.
-  trouble text := trouble(state, cluster);
-  found_shape bigint;
-begin
-  select digest(string_agg(s.shape, ' ' order by s.name)), coalesce(array_agg(s.name order by s.name), '{}'),
-      coalesce(array_agg(coalesce(s.problem, trouble) order by s.name), '{}')
-    into found_shape, names, problems from survey() s;
-  generation := case when trouble is null then generation(state) else 0 end;
-  if state > 0 and found_shape is distinct from pg_sequence_last_value('opened_on') then
-    perform swap_state(state, -1 - random_bits()); -- As when somebody has dropped an event trigger.
-    generation := 0;
-    problems := array(select coalesce(p, 'the tables have changed') from unnest(problems) p);
-  end if;
-end $$;
+-- What cache servers call to get values (F5, F6). Keys come without "sql/".
 
 -- A read starts again if DDL commits during it. So it first waits for DDL that is under way, and has later
 -- DDL wait, as a query does. Locks on all partitions could fill the database's table of locks.
@@ -45,27 +9,6 @@ begin
   for f in select * from fronted where name in (select split_part(key, '/', 1) from unnest(keys) key) loop
     execute format('lock table only %s in access share mode', table_of(f));
   end loop;
-end $$;
-
--- For each key, the generation in which a value may be kept that a LATER statement reads, or 0.
-create function probe(keys text[]) returns bigint[] language plpgsql set search_path from current as $$
-declare
-  generation bigint;
-  keepable bigint[] := '{}';
-  key text;
-begin
-  perform lock_tables(keys);
-  begin
-    generation := case when pg_try_advisory_xact_lock(1380339200, 16 + pg_backend_pid() % 8)
-      then generation(state()) else 0 end;
-    foreach key in array keys loop
-      keepable := keepable
-        || case when pg_try_advisory_xact_lock(intent(convert_to(key, 'UTF8'))) then generation else 0 end;
-    end loop;
-    raise sqlstate 'RF999';
-  exception when sqlstate 'RF999' then
-    return keepable;
-  end;
 end $$;
 
 -- A key has one spelling, which is the one that a writer drops.

@@ -1,103 +1,138 @@
 -- The relay's side (F3, F4, F8), on a direct connection. Its locks end with its session.
 
 -- Only for operators to read.
-create unlogged table relay(server text not null, trouble text);
+create unlogged table relay(pid int not null, server text not null, trouble text);
 
 create view advisory_locks as
   select pid, classid::bigint, objid::bigint, mode from pg_locks
   where locktype = 'advisory' and objsubid = 2 and granted
     and database = (select oid from pg_database where datname = current_database());
-create view own_locks as select * from advisory_locks where classid = 1380339200;
 
--- Closes the gate of a new round, and has the writers that come from now on wait there.
-create function begin_round() returns void language plpgsql as $$
-declare
-  number int := coalesce(pg_sequence_last_value('next_round'), 0)::bit(32)::int;
-  done text;
+-- The session that has the seat, or null. It is the one that began the next round, while it holds a gate.
+create function relay_pid() returns int language plpgsql set search_path from current as $$
 begin
-  number := number % 2147483647 + 1;
-  done := pg_advisory_lock(1380339202, number);
-  done := pg_advisory_lock(1380339201, number);
-  done := setval('called', 0);
-  done := setval('next_round', (pg_backend_pid()::bigint << 32) | number);
+  return (select min(pid) from advisory_locks join pg_stat_activity using (pid)
+    where classid = 1380339201 and mode = 'ExclusiveLock' and usename = session_user
+      and pid = (select pg_sequence_last_value('next_round') >> 32));
+exception when internal_error then
+  return null; -- The signals are yet to be mended.
 end $$;
 
--- The next round. A session that sat in an earlier schema would unmask the keys with the wrong secret.
+-- Closes the gate of a new round, and has the writers that come from now on wait there. The gate is the
+-- advisory lock (1380339201, n), for an n that nobody can foresee.
+create function begin_round() returns void language plpgsql as $$
+declare
+  gate int;
+  done text;
+begin
+  loop
+    gate := 1 + (random_bits() >> 32);
+    exit when pg_try_advisory_lock(1380339201, gate);
+  end loop;
+  done := setval('called', 0);
+  done := setval('next_round', (pg_backend_pid()::bigint << 32) | gate);
+end $$;
+
 create function own_round() returns bigint language plpgsql as $$
 declare
   round bigint := pg_sequence_last_value('next_round');
 begin
   if round >> 32 is distinct from pg_backend_pid() then
-    raise 'this session is not the relay: the schema is new, or the connection is a pooler''s';
+    raise 'this session is not the relay: the schema is new or restored, or the connection is a pooler''s';
   end if;
   return round;
 end $$;
 
--- Returns the secret that masks the keys, or null if another session is the relay.
-create function sit(cluster bigint, server text) returns bigint language plpgsql set search_path from current as $$
+-- False if another session is the relay. The seat only saves work: nothing is stale if two have it.
+create function sit(server text) returns boolean language plpgsql set search_path from current as $$
 begin
-  if not pg_try_advisory_lock(1380339200, 1) then
-    return null;
-  end if;
-  if cluster is distinct from pg_sequence_last_value('served_cluster') then
-    perform close_generation(); -- This relay's drops would not reach the other cluster.
-    perform setval('served_cluster', cluster);
-  end if;
+  lock table seat_lock in share update exclusive mode;
+  if relay_pid() is not null then return false; end if;
+  if secret() is null then perform mend_signals(); end if;
   perform begin_round();
   delete from relay;
-  insert into relay values (server);
-  return pg_sequence_last_value('secret');
+  insert into relay values (pg_backend_pid(), server);
+  return true;
 end $$;
 
--- Opens a generation if none is open, unless drops do not work: each commit would then wait for it to close.
-create function tend(why_not text) returns void language plpgsql set search_path from current as $$
+-- After a crash or a restore. No intent is taken under a secret that is not sealed, so the old ones drain.
+create function draw_secret() returns void language plpgsql as $$
 begin
-  if state() > 0 then return; end if;
-  perform own_round(), close_generation();
-  update relay set trouble = why_not where trouble is distinct from why_not;
-  if why_not is null and pg_try_advisory_xact_lock(1380339200, 2) then
-    perform setval('opened_on', shape());
-    perform swap_state(closed(), 1 + random_bits());
+  lock table some_keys in share mode nowait;
+  perform seal('secret', 1 + random_bits());
+  raise sqlstate 'RF999';
+exception when sqlstate 'RF999' or lock_not_available then null;
+end $$;
+
+-- The state's lock is held until the commit, so whoever has it next finds the state with its record.
+create function open_generation(cluster bigint) returns void language plpgsql as $$
+declare
+  found_shape bigint;
+  kept text[];
+begin
+  lock table open_ddl in share mode nowait;
+  select digest(string_agg(shape, ' ' order by name)), array_agg(name) filter (where problem is null)
+    into found_shape, kept from survey();
+  lock table state_lock in share update exclusive mode;
+  if state() = closed() then
+    set local synchronous_commit = local; -- No lease is given on an opening that a crash could undo.
+    delete from opened_here;
+    insert into opened_here values (seal('state', 1 + random_bits()), cluster, found_shape);
+    execute format('create or replace function rangefence_front.last_opening() returns void language sql as %L',
+      format('--%s--', json_build_object('id', random_bits(), 'cluster', cluster, 'shape', found_shape, 'kept', kept)));
   end if;
+exception when lock_not_available then null; -- The relay tries again.
+end $$;
+
+-- Opens a generation if this cluster has none, unless drops do not work: each commit would then wait
+-- for it to close.
+create function tend(cluster bigint, why_not text) returns void language plpgsql set search_path from current as $$
+begin
+  perform own_round();
+  if why_not is null then perform setval('heartbeat', extract(epoch from clock_timestamp())::bigint); end if;
+  if secret() is null then perform draw_secret(); end if;
+  if is_open_for(cluster) then return; end if;
+  perform close_generation();
+  update relay set trouble = why_not where trouble is distinct from why_not;
+  if why_not is null and secret() is not null and guard_problem() is null then
+    perform open_generation(cluster);
+  end if;
+end $$;
+
+-- Returns when a writer has called for the round, or after 200 ms.
+create function sleep_before(round bigint) returns void language plpgsql as $$
+declare
+  done text;
+begin
+  done := setval('asleep', round);
+  if pg_sequence_last_value('called') = 0 then done := pg_sleep(0.2); end if;
+  lock table bell_lock in share update exclusive mode;
+  -- A writer has rung, and its signal must not hit a later statement.
+  if pg_sequence_last_value('asleep') = 0 then done := pg_sleep(0.2); end if;
+  done := setval('asleep', 0);
+  raise sqlstate 'RF999';
+exception when sqlstate 'RF999' or query_canceled then null;
 end $$;
 
 -- Ends one round and begins the next: it acknowledges, opens the gate, sleeps until a writer calls,
 -- and returns the locks of all who wait. Whoever waits at the gate that it returns is among them.
-create function turn(twins bigint[], spent bigint[], inout gate int, inout has_bell boolean,
-    out locked bigint[], out pids int[], out posts bigint[])
+create function turn(cluster bigint, writers int[], receipts bigint[], inout gate int,
+    out secret bigint, out pids int[], out posts bigint[])
 language plpgsql set search_path from current as $$
 declare
   round bigint := own_round();
-  twin bigint;
   done text;
 begin
-  locked := '{}';
-  foreach twin in array twins loop
-    if pg_try_advisory_lock(twin) then locked := locked || twin; end if;
-  end loop;
-  if gate <> 0 then
-    -- The gate first, so that nobody rings for a round that is over.
-    done := pg_advisory_unlock(1380339201, gate);
-    if has_bell then done := pg_advisory_unlock(1380339202, gate); end if;
+  -- This relay's drops do not reach another cluster, and do not undo commits that a crash has lost.
+  if writers <> '{}' and is_open_for(cluster) then
+    for n in 1 .. cardinality(writers) loop done := setval(receipt_box(writers[n]), receipts[n]); end loop;
   end if;
-  foreach twin in array spent loop done := pg_advisory_unlock(twin); end loop;
+  if gate <> 0 then done := pg_advisory_unlock(1380339201, gate); end if;
 
   gate := round::bit(32)::int;
-  has_bell := pg_sequence_last_value('called') <> 0;
-  if not has_bell then
-    begin
-      done := pg_advisory_unlock(1380339202, gate);
-      if pg_sequence_last_value('called') = 0 then done := pg_sleep(0.2); end if;
-      -- Whoever has the bell is about to signal, which must not hit a later statement.
-      for attempt in 1 .. 20 loop
-        has_bell := pg_try_advisory_lock(1380339202, gate);
-        exit when has_bell;
-        done := pg_sleep(0.01);
-      end loop;
-    exception when query_canceled then null;
-    end;
-  end if;
+  if pg_sequence_last_value('called') = 0 then done := sleep_before(round); end if;
   done := begin_round();
+  secret := secret();
   select coalesce(array_agg(pid), '{}'), coalesce(array_agg((classid << 32) | objid), '{}') into pids, posts
     from advisory_locks where classid >> 24 = 83 and mode = 'ShareLock' and pid is not null;
 end $$;

@@ -1,20 +1,72 @@
 -- Lets one role front its tables with Rangefence. Run it as a superuser, in the tables' database.
-do $setup$ begin
-perform set_config('search_path', 'pg_catalog, pg_temp', true);
-perform set_config('rangefence_front.role', %s, true);
+-- Run again, it makes all of Rangefence's objects anew, and keeps the fronted names.
+do $setup$
+declare
+  fronting constant text := %s;
+  admin constant text := current_setting('role');
+  former name;
+  guardian name;
+  definitions json[] := '{}';
+  target regclass;
+begin
+set local search_path = pg_catalog, pg_temp;
+set local client_min_messages = warning;
+set local lock_timeout = '5s';
+
+select min(rolname::text) filter (where nspname = 'rangefence_front'),
+    min(rolname::text) filter (where nspname = 'rangefence_guard') into former, guardian
+  from pg_namespace n join pg_roles r on r.oid = n.nspowner where not rolsuper and rolname <> current_user;
 
 if current_setting('server_version_num')::int < 150000 then
   raise 'fronting needs PostgreSQL 15 or later';
 elsif current_setting('server_encoding') <> 'UTF8' then
   raise 'fronting needs a database whose encoding is UTF8';
-elsif exists (select from pg_namespace n join pg_roles r on r.oid = n.nspowner
-    where nspname = 'rangefence_guard' and not rolsuper and rolname <> current_user) then
-  raise 'the schema rangefence_guard belongs to a lesser role: drop it and rangefence_front, with CASCADE';
-elsif to_regnamespace('rangefence_guard') is null then execute $schema$
-%s$schema$;
+-- The fronting role has both schemas if it has restored a dump itself.
+elsif guardian is not null and (guardian, former) is distinct from (fronting, fronting)
+    or former <> fronting and to_regnamespace('rangefence_guard') is null then
+  raise 'a schema of Rangefence belongs to a lesser role: drop rangefence_guard and rangefence_front, with CASCADE';
 end if;
 
 drop event trigger if exists rangefence_before_ddl, rangefence_after_ddl;
+
+case (%s)
+when 2 then
+  if to_regclass('rangefence_front.command_lock') is not null then
+    lock table rangefence_front.command_lock in share update exclusive mode;
+  end if;
+  definitions := array(select substr(prosrc, 3)::json from pg_proc
+    where pronamespace = 'rangefence_front'::regnamespace and starts_with(proname, 'definition_'));
+when 1 then
+  -- With any other type, or a policy, reading the table could run its owner's code.
+  lock table rangefence_guard.fronted in share mode;
+  set local row_security = off;
+  if exists (select from pg_attribute where attrelid = 'rangefence_guard.fronted'::regclass and attnum > 0
+      and (attgenerated <> '' or atttypid <> all ('{text,name,bool,_text,_name}'::regtype[]::oid[]))) then
+    raise 'the table rangefence_guard.fronted has been altered';
+  end if;
+  definitions := array(select to_json(f.*) from only rangefence_guard.fronted f);
+when 0 then null;
+else
+  raise 'the schema rangefence_front was not made by this release or an earlier one';
+end case;
+
+for target in select to_regclass(format('%%I.%%I', d ->> 'schema_name', d ->> 'table_name')) from unnest(definitions) d loop
+  -- The parent first, as queries do. The order of DROP deadlocks with them.
+  if target is not null then execute format('lock table %%s', target); end if;
+end loop;
+drop schema if exists rangefence_front, rangefence_guard cascade;
+
+execute format('create schema rangefence_front authorization %%I', fronting);
+perform set_config('role', fronting, true);
+execute $schema$
+%s$schema$;
+perform rangefence_front.adopt(definitions);
+perform set_config('role', admin, true);
+
+create schema rangefence_guard;
+execute $schema$
+%s$schema$;
+
 create event trigger rangefence_before_ddl on ddl_command_start execute function rangefence_guard.before_ddl();
 create event trigger rangefence_after_ddl on ddl_command_end execute function rangefence_guard.after_ddl();
 alter event trigger rangefence_before_ddl enable always;

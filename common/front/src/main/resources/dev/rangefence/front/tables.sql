@@ -1,28 +1,34 @@
--- Which tables are fronted, and whether their values may be kept.
+-- Which tables are fronted, and whether their values may be kept. The event triggers have a copy of this file.
 --
 -- Tables and columns are known by name, as a query knows them. Nothing here depends on them in
 -- PostgreSQL's sense, so no migration fails because of it.
-create table fronted(
-  name text primary key check (name ~ '^[a-z][a-z0-9_]{0,39}$' collate "C"),
-  schema_name name not null,
-  table_name name not null,
-  key_columns name[] not null,
-  key_kinds text[] not null,
-  value_columns name[] not null,
-  paused boolean not null default false);
+--
+-- Each name's definition is JSON in the text of a function. So it travels with the triggers, in a dump of
+-- the schema, and neither a publication nor a dump of the data has it.
+create view fronted as select definition.*
+  from (select prosrc from pg_proc p join pg_namespace n on n.oid = p.pronamespace
+      where nspname = 'rangefence_front' and proname >= 'definition_' and proname < 'definition`' offset 0) p,
+    json_to_record(substr(prosrc, 3)::json) definition(name text, schema_name name, table_name name,
+      key_columns name[], key_kinds text[], value_columns name[], paused boolean);
 
 create function table_of(f fronted) returns text language sql stable
   return format('%I.%I', f.schema_name, f.table_name);
 
--- The table and its partitions. Unlike pg_partition_tree, it locks none of them.
-create function tree(f fronted) returns setof oid language sql stable
+-- A table and its partitions. Unlike pg_partition_tree, it locks none of them.
+create function tree(root oid) returns setof oid language sql stable
 begin atomic
   with recursive part(oid) as (
-    select c.oid from pg_class c join pg_namespace n on n.oid = c.relnamespace
-      where n.nspname = f.schema_name and c.relname = f.table_name
+    select root where root is not null
     union all
-    select i.inhrelid from part join pg_inherits i on i.inhparent = part.oid)
+    select unnest(array(select inhrelid from pg_inherits where inhparent = part.oid)) from part
+      where (select relhassubclass from pg_class c where c.oid = part.oid))
   select oid from part;
+end;
+
+create function tree(f fronted) returns setof oid language sql stable
+begin atomic
+  select tree((select c.oid from pg_class c join pg_namespace n on n.oid = c.relnamespace
+    where n.nspname = f.schema_name and c.relname = f.table_name));
 end;
 
 -- The type that a key's part is read as, or null if equal values could be spelled in two ways.
@@ -41,16 +47,47 @@ create function is_plain(type oid) returns boolean language sql stable
       numrange,daterange,tsrange,tstzrange}'::regtype[]::oid[]));
 
 create function has_event_triggers() returns boolean language sql stable
-  return 2 = (select count(*) from pg_event_trigger
-    where evtenabled = 'A' and evttags is null and (evtevent, evtfoid) in (
-      ('ddl_command_start', to_regproc('rangefence_guard.before_ddl')),
-      ('ddl_command_end', to_regproc('rangefence_guard.after_ddl'))));
+  return 2 = (select count(*)
+    from pg_event_trigger join pg_proc p on p.oid = evtfoid join pg_namespace n on n.oid = pronamespace
+    where evtenabled = 'A' and evttags is null and nspname = 'rangefence_guard'
+      and (evtevent, proname) in (('ddl_command_start', 'before_ddl'), ('ddl_command_end', 'after_ddl')));
 
-create function is_armed(f fronted, part oid, kind text) returns boolean language sql stable
-  return exists (select from pg_trigger where tgrelid = part and tgenabled = 'A'
-    and tgname = ('rangefence_' || kind || '_' || f.name)::name
-    and tgfoid in (select p.oid from pg_proc p join pg_namespace n on n.oid = p.pronamespace
-      where n.nspname = 'rangefence_front' and p.proname = ('changed_' || f.name)::name));
+-- Why DDL could go unseen, or null.
+create function guard_problem() returns text language sql stable
+  return case
+    when not has_event_triggers() then 'an event trigger is missing or disabled'
+    when not current_setting('event_triggers', true)::boolean
+      or exists (select from pg_db_role_setting, unnest(setconfig) setting
+        where setdatabase in (0, (select oid from pg_database where datname = current_database()))
+          and starts_with(setting, 'event_triggers='))
+      then 'event_triggers is off for the server, or is set for the database or a role' end;
+
+create function has_flush() returns boolean language sql stable
+  return exists (select from pg_trigger where tgrelid = to_regclass('rangefence_front.last_word')
+    and tgfoid = to_regproc('rangefence_front.flush') and tgenabled = 'A');
+
+create function trigger_name(f fronted, kind text) returns name language sql stable
+  return 'rangefence_' || kind || '_' || f.name;
+create function trigger_function(f fronted) returns oid language sql stable
+  return to_regproc('rangefence_front.' || quote_ident('changed_' || f.name));
+
+-- The parts that lack one of the two triggers, as arm() makes them.
+create function unarmed(f fronted, parts oid[]) returns setof oid language sql stable
+begin atomic
+  select unnest(parts)
+  except
+  select tgrelid from pg_trigger where tgrelid = any (parts) and tgfoid = (select trigger_function(f))
+    and (tgname, tgtype) in ((trigger_name(f, 'row'), 29), (trigger_name(f, 'truncate'), 34))
+    and tgenabled = 'A' and tgqual is null and cardinality(tgattr) = 0
+    group by tgrelid having count(*) = 2;
+end;
+
+create function arm_truncate(f fronted, part regclass) returns void language plpgsql as $$
+begin
+  execute format('create or replace trigger %I before truncate on %s execute function rangefence_front.%I()',
+    trigger_name(f, 'truncate'), part, 'changed_' || f.name);
+  execute format('alter table only %s enable always trigger %I', part, trigger_name(f, 'truncate'));
+end $$;
 
 -- Why the table cannot be fronted as it is, or null.
 create function unfitness(f fronted) returns text
@@ -93,10 +130,9 @@ begin
     parts := array(select tree(f));
     problem := case
       when f.paused then 'it is paused'
-      when not has_event_triggers() then 'an event trigger is missing or disabled'
-      else coalesce(unfitness(f), (
-        select min(format('a trigger on %s is missing or disabled', part::regclass)) from unnest(parts) part
-        where not (is_armed(f, part, 'row') and is_armed(f, part, 'truncate')))) end;
+      when not has_flush() then 'the trigger on rangefence_front.last_word is missing or disabled'
+      else coalesce(guard_problem(), unfitness(f), (
+        select min(format('a trigger on %s is missing or disabled', part::regclass)) from unarmed(f, parts) part)) end;
     shape := case when problem is null then (
       select string_agg(concat_ws(' ', f.name, part,
         (select xmin from pg_inherits where inhrelid = part),

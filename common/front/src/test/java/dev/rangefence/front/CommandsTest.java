@@ -22,16 +22,16 @@ final class CommandsTest extends Stage {
         create table parts(id int) partition by list (id);
         create table one(id int)
         """);
-    String before = dump();
+    String before = dumped();
     assertThat(before).contains("grants").doesNotContain("rangefence_");
 
     assertThatThrownBy(this::addAcl).hasMessageEndingWith("front setup --role 'owner'");
-    assertThat(dump()).isEqualTo(before);
+    assertThat(dumped()).isEqualTo(before);
 
     superuser.run(Schemas.guardFor("owner"));
     assertThat(admin.status().tables()).isEmpty();
     admin.remove("acl");
-    assertThat(dump()).isEqualTo(before);
+    assertThat(dumped()).isEqualTo(before);
 
     superuser.run(Schemas.guardFor("owner"));
     owner.run("alter table parts attach partition one for values in (1)");
@@ -43,12 +43,11 @@ final class CommandsTest extends Stage {
         .extracting(FrontAdmin.Table::key)
         .containsExactly("sql/by_grantee/grantee");
     admin.remove("by_grantee");
-    assertThat(dump()).isEqualTo(before);
+    assertThat(dumped()).isEqualTo(before);
   }
 
-  private String dump() throws IOException {
-    server.runClient("pg_dump", "-f", "dump.sql", databaseName);
-    return Files.readString(folder.resolve("primary/dump.sql"))
+  private String dumped() throws IOException {
+    return Files.readString(folder.resolve("primary").resolve(dump()))
         .replaceAll("\\\\(un)?restrict .*", "");
   }
 

@@ -49,11 +49,42 @@ final class CrashesTest extends Stage {
     }
   }
 
+  @Test
+  void noGenerationOutlivesACrash() throws Exception {
+    server.sql("checkpoint");
+    server.close();
+    server = start("primary", 0);
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  void aStandbyMayBePromotedJustAfterSetup() throws Exception {
+    server.backUpTo(folder.resolve("young"), true);
+    LocalPostgres primary = server;
+    try (LocalPostgres standby = start("young", 1, server.asPrimary())) {
+      setUp();
+      sit(CLUSTER);
+      reopen();
+      standby.sql(
+          "do $$ begin while pg_last_wal_replay_lsn() < '%s' loop perform pg_sleep(0.01); end loop; end $$"
+              .formatted(primary.sql("select pg_current_wal_flush_lsn()")));
+      standby.promote();
+      server = standby;
+
+      login("writer").run(REVOKE);
+      assertThat(keep(new FrontAdmin(url("owner"))).status().relay()).isNull();
+      sit(CLUSTER);
+      reopen();
+      assertThat(write(login("writer"), REVOKE)).containsExactly("acl/1");
+    } finally {
+      server = primary;
+    }
+  }
+
   private String restoreCopy() {
     String copy = databaseName + "copy";
     server.sql("create database " + copy + " owner owner encoding UTF8 template template0");
-    server.runClient("pg_dump", "-f", "dump.sql", databaseName);
-    server.runClient("psql", "-v", "ON_ERROR_STOP=1", "-f", "dump.sql", copy);
+    server.runClient("psql", "-v", "ON_ERROR_STOP=1", "-f", dump(), copy);
     return url("").replace(databaseName + "?", copy + "?");
   }
 

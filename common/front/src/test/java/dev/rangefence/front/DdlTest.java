@@ -2,6 +2,7 @@ package dev.rangefence.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.rangefence.core.Key;
 import java.sql.SQLException;
@@ -174,6 +175,57 @@ final class DdlTest extends Stage {
     assertThat(standing().kept()).containsExactly("acl");
   }
 
+  @ParameterizedTest
+  @CsvSource({"database %s", "role writer in database %s"})
+  void whileEventTriggersAreOffForAnybodyNothingIsKept(String whom) throws Exception {
+    assumeThat(owner.text("select current_setting('event_triggers', true)")).isPresent();
+    superuser.run("alter " + whom.formatted(databaseName) + " set event_triggers = off");
+    assertThat(standing().generation()).isZero();
+    reopen();
+    assertThat(standing().problems().get("acl")).contains("event_triggers");
+  }
+
+  @Test
+  void whileEventTriggersAreOffForTheServerNothingIsKept() throws Exception {
+    assumeThat(owner.text("select current_setting('event_triggers', true)")).isPresent();
+    superuser.run("set event_triggers = off; set role owner"); // As each session then finds it.
+    assertThat(FrontedDatabase.standing(superuser, CLUSTER).problems().get("acl"))
+        .contains("event_triggers");
+  }
+
+  @Test
+  void aPartitionCostsTheSameHoweverManyThereAre() throws Exception {
+    frontPartitions();
+    owner.run("begin");
+    long forFifty = rowsReadToAddPartitions(2, 51);
+    assertThat(rowsReadToAddPartitions(52, 201)).isLessThan(5 * forFifty);
+  }
+
+  /** Returns how many triggers the transaction has looked at so far. */
+  private long rowsReadToAddPartitions(int first, int last) throws SQLException {
+    for (int n = first; n <= last; n++) {
+      owner.run("create table part_%d partition of parts for values in (%<d)".formatted(n));
+    }
+    String rows =
+        "select sum(seq_tup_read + idx_tup_fetch) from pg_stat_xact_sys_tables where relname ="
+            + " 'pg_trigger'";
+    return Long.parseLong(owner.text(rows).orElseThrow());
+  }
+
+  @Test
+  void resumeMendsATableThatHasBecomeAPartition() throws Exception {
+    owner.run(
+        """
+        alter table grants rename to early;
+        create table grants (like early) partition by range (securable);
+        alter table grants attach partition early default
+        """);
+    admin.resume("acl");
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+    assertThat(write(owner, REVOKE)).containsExactly("acl/1");
+  }
+
   @Test
   void withoutItsEventTriggerNothingIsKept() throws Exception {
     superuser.run("alter event trigger rangefence_after_ddl disable");
@@ -182,8 +234,8 @@ final class DdlTest extends Stage {
     assertThat(standing().problems().get("acl")).contains("event trigger");
     assertThatThrownBy(() -> admin.resume("acl")).hasMessageContaining("front setup");
 
-    superuser.run(Schemas.guardFor("owner"));
-    admin.resume("acl");
+    setUp();
+    sit(CLUSTER);
     reopen();
     assertThat(standing().kept()).containsExactly("acl");
   }

@@ -43,8 +43,8 @@ final class SchemasTest extends Stage {
         List.of(
             "alter function rangefence_guard.after_ddl security invoker",
             "create function rangefence_guard.format(text, name, name) returns text return ''",
-            "alter table rangefence_guard.fronted enable row level security",
-            "create table heir() inherits (rangefence_guard.fronted)",
+            "alter view rangefence_guard.fronted rename to aside",
+            "create or replace view rangefence_guard.fronted as table rangefence_front.fronted",
             "alter schema rangefence_guard rename to aside")) {
       assertThatThrownBy(() -> owner.run(change), "%s", change)
           .hasMessageMatching("(?s).*(must be owner|permission denied).*");
@@ -93,10 +93,11 @@ final class SchemasTest extends Stage {
       assertThat(read("acl/1")).contains("alice");
     }
 
-    owner.run("comment on schema rangefence_front is 'format 2'");
+    owner.run("alter function rangefence_front.format_2 rename to format_3");
 
     assertThatThrownBy(this::standing).hasMessageContaining("not made by this release");
     assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("not made by this release");
     assertThatThrownBy(admin::status).hasMessageContaining("not made by this release");
+    assertThatThrownBy(this::setUp).hasMessageContaining("not made by this release");
   }
 }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 abstract class Stage implements FrontedStore.Owners {
   static final ClusterId CLUSTER = new ClusterId(1, 77);
+  static final String REVOKE = "update grants set privilege = 'none' where securable = 1";
   private static final int CLOSING_LOCK = 4242;
   private static final AtomicInteger DATABASES = new AtomicInteger();
 
@@ -46,6 +48,7 @@ abstract class Stage implements FrontedStore.Owners {
   final Map<String, CompletableFuture<Void>> heldDrops = new HashMap<>();
 
   private final List<AutoCloseable> opened = new ArrayList<>();
+  private ClusterId relayed = CLUSTER;
   Session owner;
   Session superuser;
   Session relay;
@@ -73,26 +76,28 @@ abstract class Stage implements FrontedStore.Owners {
 
   @BeforeEach
   void frontATable() throws SQLException {
-    server.sql("create database " + databaseName + " owner owner encoding UTF8 template template0");
-    owner = login("owner");
-    superuser = login("rangefence");
+    startAfresh();
     admin = keep(new FrontAdmin(url("owner")));
-    cache = keep(new FrontedDatabase(url("owner"), false));
     owner.run(
         """
         create table grants(securable int, grantee text, privilege text, note text);
         insert into grants values (1, 'alice', 'read'), (2, 'bob', 'read');
         grant all on grants to writer
         """);
+    setUp();
+    addAcl();
+    sit(CLUSTER);
+    reopen();
+  }
+
+  /** Runs "front setup". Writers then wait for as long as the test's relay takes. */
+  final void setUp() throws SQLException {
     superuser.run(Schemas.guardFor("owner"));
     rewrite(
         "close_generation",
         "pg_sleep(0.05)",
         "pg_advisory_lock_shared(%d), pg_advisory_unlock_shared(%<d)".formatted(CLOSING_LOCK));
-    superuser.run("alter function rangefence_guard.close_generation set lock_timeout = 0");
-    addAcl();
-    sit(CLUSTER);
-    reopen();
+    rewrite("patience", "00:00:10", "01:00:00");
   }
 
   void addAcl() {
@@ -109,7 +114,10 @@ abstract class Stage implements FrontedStore.Owners {
   final void rewrite(String function, String old, String replacement) throws SQLException {
     String text =
         owner
-            .text("select pg_get_functiondef(oid) from pg_proc where proname = ?", function)
+            .text(
+                "select string_agg(pg_get_functiondef(oid), ';' order by oid desc) from pg_proc"
+                    + " where proname = ?",
+                function)
             .orElseThrow();
     assertThat(text).contains(old);
     superuser.run(text.replace(old, replacement));
@@ -132,13 +140,13 @@ abstract class Stage implements FrontedStore.Owners {
 
   final void sit(ClusterId cluster) throws SQLException {
     relay = login("owner");
-    String secret =
-        relay.text("select rangefence_front.sit(?, 'cache-1')", cluster.random()).orElseThrow();
-    rounds = new Rounds(relay, this, Long.parseLong(secret));
+    assertThat(relay.text("select rangefence_front.sit('cache-1')")).contains("t");
+    relayed = cluster;
+    rounds = new Rounds(relay, this, cluster);
   }
 
   final void reopen() throws SQLException {
-    relay.run("select rangefence_front.tend(null)");
+    relay.run("select rangefence_front.tend(?, null)", relayed.random());
   }
 
   final void holdClosings() throws SQLException {
@@ -184,6 +192,35 @@ abstract class Stage implements FrontedStore.Owners {
     dropped.clear();
     relayUntil(begin(session, sql));
     return dropped.stream().distinct().toList();
+  }
+
+  /** Dumps the database with these options of pg_dump, and returns the file's name. */
+  final String dump(String... options) {
+    String file = databaseName + ".sql";
+    server.runClient(
+        "pg_dump",
+        Stream.concat(Stream.of(options), Stream.of("-f", file, databaseName))
+            .toArray(String[]::new));
+    return file;
+  }
+
+  final void load(String file) {
+    server.runClient("psql", "-v", "ON_ERROR_STOP=1", "-f", file, databaseName);
+  }
+
+  /** Replaces the database with an empty one of the same name. */
+  final void startAfresh() throws SQLException {
+    server.sql("drop database if exists " + databaseName + " with (force)");
+    server.sql("create database " + databaseName + " owner owner encoding UTF8 template template0");
+    owner = login("owner");
+    superuser = login("rangefence");
+    cache = keep(new FrontedDatabase(url("owner"), false));
+  }
+
+  final void relayUntilDropOf(String key) throws Exception {
+    while (!dropped.contains(key)) {
+      rounds.turn();
+    }
   }
 
   final Standing standing() {

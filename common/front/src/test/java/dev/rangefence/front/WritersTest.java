@@ -13,8 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class WritersTest extends Stage {
-  private static final String REVOKE = "update grants set privilege = 'none' where securable = 1";
-
   @Test
   void aCommitWaitsForItsDropAndNothingIsKeptMeanwhile() throws Exception {
     long generation = standing().generation();
@@ -38,10 +36,35 @@ final class WritersTest extends Stage {
     assertThat(fill("acl/1").generation()).isEqualTo(generation);
   }
 
-  private void relayUntilDropOf(String key) throws Exception {
-    while (!dropped.contains(key)) {
-      rounds.turn();
+  @Test
+  void aKeyColumnMayHaveAnyWordOfPlPgSqlAsItsName() throws Exception {
+    List<String> words =
+        List.of(
+            "by", "begin", "execute", "loop", "strict", "declare", "foreach", "if", "while", "new");
+    owner.run("create table t(%s int default 1)".formatted(String.join(" int default 1, ", words)));
+    admin.add("t", "t", words, List.of());
+    reopen();
+    assertThat(write(owner, "insert into t default values"))
+        .containsExactly("t" + "/1".repeat(words.size()));
+  }
+
+  @Test
+  void aKeyThatCannotBeWorkedOutEndsTheGeneration() throws Exception {
+    rewrite("changed_acl", "securable", "mistyped");
+    write(owner, REVOKE);
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  void writersWhoShareABoxAreAllAcknowledged() throws Exception {
+    long generation = standing().generation();
+    List<CompletableFuture<Void>> commits = new ArrayList<>();
+    for (int n = 0; n < 70; n++) {
+      commits.add(begin(login("writer"), "insert into grants values (%d)".formatted(n)));
     }
+    relayUntil(CompletableFuture.allOf(commits.toArray(CompletableFuture[]::new)));
+    assertThat(Set.copyOf(dropped)).hasSize(70);
+    assertThat(standing().generation()).isEqualTo(generation);
   }
 
   @Test
@@ -88,7 +111,11 @@ final class WritersTest extends Stage {
     Session writer = login("writer");
     write(writer, "begin; set constraints all immediate");
     List<String> keys =
-        new ArrayList<>(write(writer, "insert into grants select generate_series(1, 5000)"));
+        new ArrayList<>(
+            write(
+                writer,
+                "insert into grants select generate_series(1, 5000); set constraints all"
+                    + " immediate"));
     assertThat(fill("acl/4000").generation()).isZero();
     assertThat(owner.text("select count(*) < 64 from pg_locks where locktype = 'advisory'"))
         .contains("t");
@@ -116,7 +143,7 @@ final class WritersTest extends Stage {
 
   @Test
   void aWriterThatIsNotAnsweredEndsTheGenerationAndCommits() throws Exception {
-    rewrite("tell", "'10 s'", "'0 s'");
+    rewrite("patience", "01:00:00", "0");
     long generation = standing().generation();
     holdClosings();
     CompletableFuture<Void> commit = begin(login("writer"), "set lock_timeout = 1; " + REVOKE);
@@ -150,7 +177,6 @@ final class WritersTest extends Stage {
     admin.remove("acl");
     superuser.run(Schemas.guardFor("owner"));
     addAcl();
-    // With the old secret, it would drop other keys than those that it acknowledges.
     assertThatThrownBy(rounds::turn).hasMessageContaining("is not the relay");
     assertThatThrownBy(this::reopen).hasMessageContaining("is not the relay");
   }
@@ -160,13 +186,26 @@ final class WritersTest extends Stage {
     ClusterId other = new ClusterId(2, 78);
     assertThat(cache.lease(other).join().problems())
         .containsEntry("acl", "the database serves another cluster");
-    assertThat(owner.text("select rangefence_front.sit(78, 'other')")).isEmpty();
+    assertThat(owner.text("select rangefence_front.sit('other')")).contains("f");
 
-    relay.close();
-    await("not exists (select from rangefence_front.own_locks)");
+    superuser.run(
+        "select pg_terminate_backend(?::int, 60000)",
+        relay.text("select pg_backend_pid()").orElseThrow());
     sit(other);
-    assertThat(owner.text("select rangefence_guard.state() = rangefence_guard.closed()"))
-        .contains("t");
+    CompletableFuture<Void> commit = begin(login("writer"), REVOKE);
+    relayUntilDropOf("acl/1");
+    rounds.turn();
+    assertThat(
+            owner.text("select max(last_value) from pg_sequences where sequencename ~ 'receipt'"))
+        .isEmpty();
+
+    holdClosings();
+    CompletableFuture<Void> tended = begin(relay, "select rangefence_front.tend(78, null)");
+    awaitClosing();
+    assertThat(commit).isNotDone();
+    releaseClosings();
+    tended.join();
+    relayUntil(commit);
     reopen();
     assertThat(standing().generation()).isZero();
     assertThat(cache.lease(other).join().generation()).isNotZero();

@@ -104,6 +104,22 @@ final class SimFrontedDatabase {
     return intendsAll;
   }
 
+  /** Returns what a restore of a dump that is taken now does to the state (F12). */
+  Runnable dumpState() {
+    long dumped = generation;
+    return () -> {
+      if (isSealedAfterARestore()) {
+        generation = dumped;
+      } else {
+        closeGeneration();
+      }
+    };
+  }
+
+  private static boolean isSealedAfterARestore() {
+    return false;
+  }
+
   /** Long enough for another generation to open and fill. */
   private void afterWork(Runnable step) {
     world.after(random.nextLong(1_500_000_000), step);

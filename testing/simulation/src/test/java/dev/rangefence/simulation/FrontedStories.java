@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two races that random faults seldom show, since there the next write soon drops a stale key. Here
+ * Races that random faults seldom show, since there the next write soon drops a stale key. Here
  * nothing fails, a key is written once in a scene, and all keys are read after it.
  */
 public final class FrontedStories {
@@ -40,29 +40,31 @@ public final class FrontedStories {
     admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
   }
 
-  /** Names a key that was read stale, or gives null. The story is "moves" or "rounds". */
+  /**
+   * Names a key that was read stale, or gives null. The story is "moves", "rounds" or "restore".
+   */
   public static @Nullable String failureOf(String story, long seed) throws IOException {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
       FrontedStories stories = new FrontedStories(seed, disk);
       try {
-        return stories.play(story.equals("moves"));
+        return stories.play(story);
       } finally {
         stories.cluster.close();
       }
     }
   }
 
-  private @Nullable String play(boolean moves) {
+  private @Nullable String play(String story) {
     world.await(admin.create(false));
     world.await(admin.reserveFronted());
     world.runFor(Duration.ofSeconds(10));
     RangefenceClient client = Traffic.client(cluster, "reader");
     String stale = staleKey(client);
     for (int scene = 1; scene <= SCENES && stale == null; scene++) {
-      if (moves) {
-        writeDuringAMove(scene);
-      } else {
-        database.writeInRounds(rows(KEYS.subList(98, 100), scene), scene == 1);
+      switch (story) {
+        case "moves" -> writeDuringAMove(scene);
+        case "rounds" -> database.writeInRounds(rows(KEYS.subList(98, 100), scene), scene == 1);
+        default -> reloadFromADump(scene);
       }
       for (int tick = 0; tick < 70; tick++) {
         world.runFor(Duration.ofMillis(100));
@@ -71,6 +73,13 @@ public final class FrontedStories {
       stale = staleKey(client);
     }
     return stale;
+  }
+
+  private void reloadFromADump(int scene) {
+    Runnable restore = database.dumpState();
+    database.write(rows(KEYS, scene), Duration.ZERO);
+    world.runFor(Duration.ofSeconds(4));
+    restore.run();
   }
 
   private void writeDuringAMove(int scene) {

@@ -78,6 +78,13 @@ class FrontedTablesTest {
         "rounds", new Mutant("simulation.SimFrontedDatabase", "maySkipDrops", Mutant::returnTrue));
   }
 
+  @Test
+  void aRestoreBringsAGenerationBack() throws IOException {
+    assertCaughtBy(
+        "restore",
+        new Mutant("simulation.SimFrontedDatabase", "isSealedAfterARestore", Mutant::returnTrue));
+  }
+
   private static void assertCaughtBy(String story, Mutant mutant) throws IOException {
     int caught = 0;
     for (long seed = 1; seed <= 6; seed++) {

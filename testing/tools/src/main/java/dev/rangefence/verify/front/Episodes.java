@@ -55,8 +55,8 @@ final class Episodes {
   private static final String TAKE_THE_SEAT =
       """
       do $$ begin
-        while not pg_try_advisory_lock(1380339200, 1) loop
-          perform pg_terminate_backend(pid) from pg_locks where classid = 1380339200 and objid = 1;
+        while not rangefence_front.sit('nobody') loop
+          perform pg_terminate_backend(rangefence_front.relay_pid());
           perform pg_sleep(0.005);
         end loop;
       end $$

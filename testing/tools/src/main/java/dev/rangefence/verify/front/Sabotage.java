@@ -10,7 +10,11 @@ public enum Sabotage {
   PROBE("stall", "probe", "pg_try_advisory_xact_lock(intent(", "0 <> (intent("),
 
   /** A writer goes on after one round, whether or not its keys were dropped (F4). */
-  WAIT("no-relay", "tell", "acknowledged := not", "acknowledged := true or"),
+  WAIT(
+      "no-relay",
+      "ask",
+      "if await_round(receipt) then",
+      "if await_round(receipt) is not null then"),
 
   /** The keys that are read together each get a snapshot of their own (F6). */
   TOGETHER("pause", "read_once", "STABLE", "VOLATILE");

@@ -1,0 +1,9 @@
+-- The format of Rangefence's schemas: 0 if there are none, and -1 if it is unknown.
+-- The objects tell it, since a dump may leave comments out.
+select case
+  when exists (select from pg_proc p join pg_namespace n on n.oid = pronamespace
+    where nspname = 'rangefence_front' and proname = 'format_2') then 2
+  when exists (select from pg_class c join pg_namespace n on n.oid = relnamespace
+    where nspname = 'rangefence_guard' and relname = 'fronted' and relkind = 'r') then 1
+  when exists (select from pg_namespace where nspname = 'rangefence_front') then -1
+  else 0 end

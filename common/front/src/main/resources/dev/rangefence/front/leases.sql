@@ -1,0 +1,75 @@
+-- What cache servers call to learn whether they may keep values (F5, F7).
+
+-- The open generation. There is none once a closing, a restore or a crash has touched the state.
+create view sealed_opening as select o.* from opened_here o join state s on s.last_value = o.state where log_cnt > 0;
+
+create function is_open_for(served bigint) returns boolean language plpgsql as $$
+begin
+  return exists (select from sealed_opening where cluster = served);
+end $$;
+
+-- What cache servers call the generation, or 0 if none is open.
+create function generation(state bigint) returns bigint language sql stable
+  return case when state > 0 then (state # instance()) | 4611686018427387904 else 0 end;
+
+-- Why nothing is kept just now, or null.
+create function trouble(sealed sealed_opening, cluster bigint) returns text language plpgsql as $$
+begin
+  if cluster <> coalesce(sealed.cluster, opened('cluster')) then
+    return 'the database serves another cluster';
+  elsif sealed.state is not null then
+    return null;
+  elsif state() <> closed() then
+    return 'a generation has just ended, and its leases are running out';
+  elsif relay_pid() is null then
+    return 'no cache server is the relay';
+  elsif exists (select from pg_locks where relation = 'open_ddl'::regclass and mode = 'RowExclusiveLock') then
+    return 'a transaction with DDL or TRUNCATE is open';
+  elsif secret() is null then
+    return 'a transaction that wrote before a crash or a restore is still open or prepared';
+  end if;
+  return coalesce((select min(r.trouble) from relay r where pid = relay_pid()),
+    'the relay is about to open a generation');
+end $$;
+
+-- One row. The caller counts the lease from before it asked. A null cluster only looks.
+create function lease(cluster bigint, out generation bigint, out names text[], out problems text[])
+language plpgsql set search_path from current as $$
+declare
+  -- First: whatever changes after this closes it, and outwaits the lease.
+  sealed sealed_opening := (select o from sealed_opening o limit 1);
+  trouble text := trouble(sealed, cluster);
+  found_shape bigint;
+begin
+  select digest(string_agg(s.shape, ' ' order by s.name)), coalesce(array_agg(s.name order by s.name), '{}'),
+      coalesce(array_agg(coalesce(s.problem, trouble) order by s.name), '{}')
+    into found_shape, names, problems from survey() s;
+  generation := case when trouble is null then generation(sealed.state) else 0 end;
+  if found_shape <> sealed.shape then
+    -- As when somebody has dropped an event trigger. This starts a closing.
+    if state() = sealed.state then perform setval('state', 0); end if;
+    generation := 0;
+    problems := array(select coalesce(p, 'the tables have changed') from unnest(problems) p);
+  end if;
+end $$;
+
+-- For each key, the generation in which a value may be kept that a LATER statement reads, or 0.
+create function probe(keys text[]) returns bigint[] language plpgsql set search_path from current as $$
+declare
+  generation bigint;
+  secret bigint;
+  keepable bigint[] := array_fill(0, array[cardinality(keys)]);
+begin
+  perform lock_tables(keys);
+  begin
+    lock table all_keys in share mode nowait;
+    generation := generation(state());
+    secret := secret();
+    for n in 1 .. cardinality(keys) loop
+      if pg_try_advisory_xact_lock(intent(convert_to(keys[n], 'UTF8'), secret)) then keepable[n] := generation; end if;
+    end loop;
+    raise sqlstate 'RF999';
+  exception when sqlstate 'RF999' or lock_not_available then
+    return keepable;
+  end;
+end $$;

@@ -1,0 +1,153 @@
+package dev.rangefence.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.postgres.LocalPostgres;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The application's commits go through, whatever it and its administrators ordinarily do. */
+final class AdministrationTest extends Stage {
+  @Test
+  void reassignOwnedHandsEverythingOver() throws Exception {
+    superuser.run("create role heir login; reassign owned by owner to heir");
+    rewrite("patience", "01:00:00", "0");
+    login("writer").run(REVOKE);
+
+    FrontAdmin heir = keep(new FrontAdmin(url("heir")));
+    heir.resume("acl");
+    heir.remove("acl");
+    assertThat(owner.text("select 1 from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
+  }
+
+  @Test
+  void dropOwnedLeavesNothingBehind() throws Exception {
+    superuser.run("drop owned by owner cascade; create table other()");
+    assertThat(owner.text("select 1 from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
+  }
+
+  @Test
+  void removeNeedsNoEventTrigger() throws Exception {
+    superuser.run("alter event trigger rangefence_after_ddl disable");
+    admin.remove("acl");
+    assertThat(owner.text("select 1 from pg_event_trigger")).isEmpty();
+  }
+
+  @Test
+  void aPublicationOfAllTablesHasNoneOfOurs() throws Exception {
+    superuser.run("create publication everything for all tables");
+    assertThat(owner.text("select string_agg(tablename, ' ') from pg_publication_tables"))
+        .contains("grants");
+  }
+
+  @Test
+  void aSubscriptionMayWriteAndThenTruncate() throws Exception {
+    try (LocalPostgres source = start("source", 1, "wal_level=logical")) {
+      source.sql(
+          "create table grants(securable int primary key); create publication p for table grants");
+      owner.run("alter table grants add primary key (securable)");
+      reopen();
+      superuser.run(
+          """
+          create subscription s connection 'host=127.0.0.1 port=%d dbname=postgres user=rangefence'
+          publication p with (copy_data = false, disable_on_error = true)
+          """
+              .formatted(source.port()));
+
+      source.sql("insert into grants values (3), (4)");
+      assertThat(write(superuser, untilApplied(4))).containsExactly("acl/3", "acl/4");
+      source.sql("delete from grants; truncate grants; insert into grants values (5)");
+      write(superuser, untilApplied(5));
+      assertThat(owner.text("select string_agg(securable::text, ' ') from grants")).contains("5");
+      superuser.run("drop subscription s");
+    }
+  }
+
+  private static String untilApplied(int securable) {
+    return """
+    do $$ begin
+      while not exists (select from grants where securable = %d) and (select subenabled from pg_subscription) loop
+        commit;
+        perform pg_sleep(0.01);
+      end loop;
+    end $$
+    """
+        .formatted(securable);
+  }
+
+  @Test
+  void aTransactionMayWriteAndThenAlterTheTable() throws Exception {
+    assertThat(write(owner, REVOKE + "; alter table grants add since date"))
+        .containsExactly("acl/1");
+  }
+
+  @Test
+  void aTransactionMayWriteAndThenTurnReadOnly() throws Exception {
+    assertThat(write(owner, "begin; delete from grants; set transaction read only; commit"))
+        .containsExactly("acl/1", "acl/2");
+  }
+
+  @Test
+  void withImmediateConstraintsItMayDoSoWhileTheClusterIsDown() throws Exception {
+    rewrite("patience", "01:00:00", "0");
+    owner.run(
+        "begin; delete from grants; set constraints all immediate; set transaction read only;"
+            + " commit");
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("a read-only transaction cannot set the sequence that ends the generation")
+  void aReadOnlyCommitMayBeTheFirstAfterTheClusterHasDied() throws Exception {
+    rewrite("patience", "01:00:00", "0");
+    owner.run("begin; delete from grants; set transaction read only; commit");
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  void aSessionMayExitOnErrors() throws Exception {
+    owner.run("set exit_on_error = on");
+    assertThat(write(owner, REVOKE)).containsExactly("acl/1");
+    owner.run(
+        "truncate grants; alter table grants rename securable to id; insert into grants values"
+            + " (1)");
+  }
+
+  @Test
+  void thePatienceCountsFromTheRelaysLastHeartbeat() throws Exception {
+    owner.run(
+        "select setval('rangefence_front.heartbeat', extract(epoch from now() - interval '2"
+            + " h')::bigint)");
+    owner.run("set statement_timeout = '60s'; " + REVOKE + "; set constraints all immediate");
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  void theNapsOfCancelledCommitsAddUpToOneClosing() throws Exception {
+    cancelEachCommitAfterTwentyNaps();
+    assertThatThrownBy(() -> owner.run(REVOKE)).hasMessageContaining("cancel");
+    assertThatThrownBy(() -> owner.run(REVOKE)).hasMessageContaining("cancel");
+    owner.run(REVOKE);
+    assertThat(read("acl/1")).contains("none");
+  }
+
+  @Test
+  @ExpectedToFail("only a session that waits can count the time in which the leases run out")
+  void theFirstCommitAfterAnIdleOutageTakesUnderASecond() throws Exception {
+    cancelEachCommitAfterTwentyNaps();
+    owner.run("select pg_sleep(2.5)");
+    owner.run(REVOKE);
+    assertThat(read("acl/1")).contains("none");
+  }
+
+  private void cancelEachCommitAfterTwentyNaps() throws SQLException {
+    rewrite("patience", "01:00:00", "0");
+    rewrite(
+        "close_generation",
+        "if nap > 0 then",
+        "perform pg_cancel_backend(pg_backend_pid()), pg_sleep(60) where nap > 20; if nap > 0"
+            + " then");
+  }
+}

@@ -1,0 +1,127 @@
+package dev.rangefence.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing that a dump restores makes an old entry a hit, or lets a commit pass unseen (F12). */
+final class RestoresTest extends Stage {
+  /** What a dump of the data would do to the sequences of this name, and to nothing else. */
+  private String dumpOf(String sequences) throws Exception {
+    return Files.readAllLines(folder.resolve("primary").resolve(dump("--data-only"))).stream()
+        .filter(line -> line.matches(".*setval\\('\\w+\\.(" + sequences + ")'.*"))
+        .collect(Collectors.joining());
+  }
+
+  @Test
+  void aGenerationThatHasEndedDoesNotComeBack() throws Exception {
+    long ended = standing().generation();
+    String restore = dumpOf(".*");
+    owner.run("truncate grants;" + restore);
+    assertThat(standing().generation()).isZero();
+    reopen();
+    assertThat(standing().generation()).isNotIn(0L, ended);
+
+    owner.run(restore);
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  void aClosedStateFromBeforeTheLastOpeningLetsNoCommitPass() throws Exception {
+    owner.run("truncate grants");
+    String restore = dumpOf("state");
+    reopen();
+    owner.run(restore);
+    assertThatItWaitsForAClosing("insert into grants values (3)");
+  }
+
+  private void assertThatItWaitsForAClosing(String insert) throws Exception {
+    holdClosings();
+    CompletableFuture<Void> commit = begin(login("writer"), insert);
+    await("exists (select from pg_locks where not granted) or exists (select from grants)");
+    assertThat(owner.text("select 1 from grants")).isEmpty();
+    releaseClosings();
+    commit.join();
+  }
+
+  @Test
+  void anOldSecretAcknowledgesNoWrongKeys() throws Exception {
+    long generation = standing().generation();
+    owner.run("select setval('rangefence_front.secret', 12345)");
+    if (!write(owner, REVOKE).contains("acl/1")) {
+      assertThat(standing().generation()).isNotEqualTo(generation);
+    }
+    reopen();
+    assertThat(write(owner, REVOKE)).containsExactly("acl/1");
+    assertThat(fill("acl/1").generation()).isNotZero();
+  }
+
+  @Test
+  void anIntentOutlivesARestoreOfTheSecret() throws Exception {
+    write(owner, "begin; " + REVOKE + "; prepare transaction 'restored'");
+    owner.run(dumpOf("secret"));
+    reopen();
+    assertThat(fill("acl/1").generation()).isZero();
+    owner.run("commit prepared 'restored'");
+    reopen();
+    assertThat(fill("acl/1").generation()).isNotZero();
+  }
+
+  @Test
+  void ourOwnTriggerIsCheckedAndMendedAfterARestoreHasDisabledIt() throws Exception {
+    superuser.run("alter table rangefence_front.last_word enable trigger all");
+    assertThat(standing().generation()).isZero();
+    reopen();
+    assertThat(standing().problems().get("acl")).contains("last_word");
+
+    admin.resume("acl");
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+    assertThat(write(superuser, "set session_replication_role = replica;" + REVOKE))
+        .containsExactly("acl/1");
+  }
+
+  @Test
+  void aDumpOfTheDataLoadsWithoutAnError() throws Exception {
+    String file = dump("--data-only");
+    owner.run("truncate grants");
+    load(file);
+    assertThat(read("acl/1")).contains("alice");
+    assertThat(admin.status().tables()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--no-acl", "--no-comments", "--schema-only"})
+  void aCopyWorksAsItIs(String option) throws Exception {
+    String file = dump(option);
+    startAfresh();
+    load(file);
+    assertThatItServes();
+    admin.remove("acl");
+    assertThat(owner.text("select 1 from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
+  }
+
+  @Test
+  void setupHandsACopyWithoutOwnersToTheRole() throws Exception {
+    String file = dump("--no-owner", "--no-acl");
+    startAfresh();
+    load(file);
+    superuser.run("alter table grants owner to owner");
+    owner.run(REVOKE);
+    setUp();
+    assertThatItServes();
+  }
+
+  private void assertThatItServes() throws Exception {
+    owner.run("insert into grants values (3)");
+    sit(CLUSTER);
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+    assertThat(write(owner, "insert into grants values (4)")).containsExactly("acl/4");
+  }
+}

@@ -1,0 +1,91 @@
+package dev.rangefence.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.postgres.Primary;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Starts from pg_dump's copy of a database that 0.4.0 has fronted, with a generation open. It has
+ * the names {@code acl}, {@code shares} by a column {@code by}, {@code parts} with partitions,
+ * {@code paused}, and {@code gone}, whose table was dropped.
+ */
+final class UpgradeTest extends Stage {
+  @BeforeEach
+  void restoreTheOldDatabase() throws Exception {
+    String file = databaseName + "-old.sql";
+    try (InputStream dump =
+        new GZIPInputStream(UpgradeTest.class.getResourceAsStream("fronted-by-0.4.0.sql.gz"))) {
+      Files.copy(dump, folder.resolve("primary").resolve(file));
+    }
+    startAfresh();
+    load(file);
+    relay = login("owner");
+    relay.run("select rangefence_front.sit(77, 'old'), rangefence_front.tend(null)");
+    assertThat(owner.text("select generation <> 0 from rangefence_front.lease(77)")).contains("t");
+  }
+
+  @Test
+  void untilSetupHasRunItsTablesAreReadFromTheDatabase() throws Exception {
+    assertThat(standing().generation()).isZero();
+    assertThat(standing().kept()).isEmpty();
+    assertThat(admin.status().tables())
+        .hasSize(5)
+        .allSatisfy(table -> assertThat(table.problem()).contains("front setup"));
+    assertThat(read("acl/1")).contains("alice");
+    assertThatThrownBy(() -> admin.resume("acl"))
+        .hasMessageEndingWith("front setup --role 'owner'");
+
+    relay.close();
+    keep(new Relay(Primary.at(url("owner"), false), this));
+    await("rangefence_guard.state() = rangefence_guard.closed()"); // So no writer waits in vain.
+    owner.run(REVOKE);
+    assertThat(read("acl/1")).contains("none");
+  }
+
+  @Test
+  void setupKeepsEveryNameAndMakesItsTriggersAgain() throws Exception {
+    List<FrontAdmin.Table> before = admin.status().tables();
+    Session oldRelay = relay;
+    setUp();
+    assertThatThrownBy(() -> oldRelay.run("select rangefence_front.turn('{}', '{}', 0, false)"))
+        .hasMessageContaining("does not exist");
+    assertThat(owner.text("select obj_description('rangefence_front'::regnamespace)"))
+        .as("0.4.0 takes no lease without its comment")
+        .isEmpty();
+
+    sit(CLUSTER);
+    reopen();
+    assertThat(admin.status().tables())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("problem")
+        .isEqualTo(before);
+    assertThat(standing().kept()).containsExactly("acl", "parts", "shares");
+    assertThat(standing().problems())
+        .containsEntry("paused", "it is paused")
+        .containsEntry("gone", "there is no table public.gone");
+    assertThat(write(owner, REVOKE + "; delete from shares; delete from parts"))
+        .containsExactly("acl/1", "shares/ada", "parts/1");
+    assertThat(read("paused/alice")).contains("none");
+
+    before.forEach(table -> admin.remove(table.name()));
+    assertThat(folder.resolve("primary").resolve(dump())).content().doesNotContain("rangefence_");
+  }
+
+  @Test
+  void setupOutwaitsTheOldLeasesWhileNoneCanBeRenewed() throws Exception {
+    superuser.run("begin; " + Schemas.guardFor("owner"));
+    assertThat(superuser.text("select rangefence_guard.state() = rangefence_guard.closed()"))
+        .contains("t");
+    owner.run("set lock_timeout = '10ms'");
+    for (String attempt : List.of("select rangefence_front.lease(77)", REVOKE)) {
+      assertThatThrownBy(() -> owner.run(attempt), "%s", attempt)
+          .hasMessageContaining("canceling statement");
+    }
+  }
+}

@@ -1,0 +1,18 @@
+# Fronting made the application's own commits fail
+
+Status: fixed, but for two cases. Tests: `AdministrationTest`, and `aCopyWorksAsItIs` in `RestoresTest`.
+
+Independent tests found these.
+
+| When | Cause | Fix |
+|---|---|---|
+| The cluster was down, and commits timed out in under 12 s. All failed, for good. | Each writer counted its own 10 s and its own 2.3 s. | The 10 s count from the relay's last heartbeat. The state counts the naps of the 2.3 s, so a cancelled commit leaves its share. |
+| After `REASSIGN OWNED`, or a restore of `--no-acl` | Writers needed grants in the superuser's schema. | The fronting role owns all that they use. |
+| After a move by schema and subscription | The secret was null, so the relay took the seat without knowing, and leaked two locks at each try. | The relay draws a secret when there is none, and the seat's answer is a boolean. |
+| The transaction turned read-only. | The commit deleted a row and set a sequence. | The row is deleted when it is queued. A read-only commit waits for the relay to wake by itself, for up to 200 ms. |
+| With `exit_on_error` | We give locks back by raising an error. | Our functions turn it off. |
+
+Two cases are left, each with a test that is expected to fail.
+
+- After an outage with no writer, commits that time out in under 2.3 s fail until their waits add up to that. SQL has no monotonic clock. Trusting the wall clock would turn one step of it into a stale read, so only sleeping counts.
+- A read-only transaction cannot end the generation. So its commit fails if it is the first after the cluster has died, unless `SET CONSTRAINTS ALL IMMEDIATE` came between its writes and its turning read-only.

@@ -1,0 +1,50 @@
+# Proofs that a fronted database cannot forge
+
+## The problem
+
+The first design treated its objects in the user's database as private memory. PostgreSQL lets others dump, restore, replicate, reassign and lock them, and each of those broke it.
+Every released schema must be migrated for ever, so we changed the format once, for all of these. The rules are F12 and F13 in `docs/internals/protocol.md`.
+
+## An open state that a restore cannot bring back
+
+| Option | |
+|---|---|
+| A server never takes up a generation in which its lease has lapsed | A brief cut would then empty its cache and spoil its hand-overs, or cost all writers a closing. |
+| A lease needs a recent lease before it | A clock would decide whether an answer is right. |
+| The catalog records each opening | It stops older generations, but not the last one, which a writer ends with no DDL. |
+| **A seal: `nextval` raises a sequence's `log_cnt`, and `setval` zeroes it** | Chosen. |
+
+That column is undocumented. In `sequence.c` of PostgreSQL 15, 16, 17, 18 and the development branch, only `nextval` assigns it anything but 0, and `setval` assigns 0. Setup tests both, and refuses a server that differs.
+
+## A closed state that a restore cannot bring back
+
+Writers close generations, and cannot seal, since `nextval` changes the application's `lastval()`. So the closed state is a hash of something that changes at each opening, that no snapshot hides, and that a restore of data leaves alone.
+
+| Option | |
+|---|---|
+| A row, or its `xmin` | An old snapshot hides it. |
+| A relation's file, renewed by `TRUNCATE` or `RESTART` | A dump's locks would keep generations from opening. |
+| The id of a function that is dropped and made again | A dump that runs meanwhile could miss the function. |
+| **The text of a function that is replaced** | Chosen. Each opening is thus a DDL command, which the user's own event triggers see. |
+
+## Who owns what
+
+The superuser's schema had the state, and granted the fronting role its use. Grants are lost in a restore, and stay behind in `REASSIGN OWNED`. A prototype gave the role the objects, but still needed a grant on the schema.
+Now the role's schema has all the state, and each schema has its own copy of the functions that both need, from the same files. The event triggers only lock and set the role's objects, and read a function's text, so they run none of its code.
+
+## The secret of the intents
+
+An intent must be the same lock for a writer and a probe, but unknown to other users. A secret for each generation fails, since a prepared transaction outlives it. A short public hash leaks small sets of keys.
+So there is one sealed secret. While it is not sealed, writers take the intent on all keys, and the relay draws another once the older intents are gone.
+
+## The migration
+
+`front setup` reads the definitions of either format, drops both schemas, and makes everything again in one transaction, as the fronting role where that owns it. It waits out the old leases under its locks.
+Two steps, one for each owner, would have added a half-migrated state. The one step also mends whatever administration has left, and serves later formats.
+
+Until it has run, newer servers read through the old functions and keep nothing. They close the old generation once no old server relays, or each writer with a short timeout would fail for good.
+The format is now told by an object's name, since a dump can leave comments out. Release 0.4.0 finds its comment missing, and refuses the new schemas.
+
+## The model
+
+`front-restores` has nine planted bugs. Two were not caught at first, and both times the model was kinder than the SQL: its closer slept once more after the last nap, and its relay gave no receipt while it had no secret.
