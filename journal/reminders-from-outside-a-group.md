@@ -1,6 +1,6 @@
 # Reminders from outside a group
 
-Status: current. It extends [a replica as its group's witness](a-replica-as-its-groups-witness.md).
+Status: current. It extends [a replica as its group's witness](a-replica-as-its-groups-witness.md). [A later entry](no-deletion-without-proof.md) closes the case that is left open here.
 
 ## The problem
 

@@ -5,6 +5,7 @@ import dev.rangefence.cli.admin.AcceptLossCommand;
 import dev.rangefence.cli.admin.ChurnCommand;
 import dev.rangefence.cli.admin.ControllersCommand;
 import dev.rangefence.cli.admin.CreateCommand;
+import dev.rangefence.cli.admin.DisownCommand;
 import dev.rangefence.cli.admin.DrainCommand;
 import dev.rangefence.cli.admin.FinishUpgradeCommand;
 import dev.rangefence.cli.admin.FrontCommand;
@@ -69,6 +70,7 @@ public final class Main {
           UndrainCommand.class,
           RecoverCommand.class,
           RelabelCommand.class,
+          DisownCommand.class,
           FinishUpgradeCommand.class,
           ChurnCommand.class,
           RangeCommand.class,

@@ -8,9 +8,11 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.Exit;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.raft.admission.RosterFile;
+import dev.rangefence.store.directory.TabletPhase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +95,77 @@ class TwoHistoriesIT {
     assertStoppedBy(cache, KEY);
   }
 
+  @Test
+  void alsoIfTheSnapshotWasOfRunningMachines() throws IOException {
+    cli.ok("put", KEY, "granted");
+    Eventually.passes(() -> assertThat(remembered()).hasSameSizeAs(keepersFiles("ledger")));
+    Map<LocalNode, DiskImage> snapshot = copyDisks();
+    cli.ok("put", KEY, "revoked", "--timeout", "30s");
+    keeper.stop();
+    images.add(DiskImage.of(keeper));
+    cluster.killAll();
+    letTheClockPassAllBoots();
+    startOn(snapshot);
+    cluster.up();
+    assertThat(cli.ok("get", KEY, "--timeout", "60s").out()).isEqualTo("granted");
+
+    startOn(Map.of(keeper, images.getLast()));
+
+    assertStoppedBy(keeper, KEY);
+  }
+
+  @Test
+  void nodesThatJoinedAfterTheSnapshotStopItAndKeepTheirFiles() throws IOException {
+    cli.ok("put", KEY, "granted");
+    Map<LocalNode, DiskImage> snapshot = stopAndCopy();
+    List<LocalNode> newer = Stream.generate(() -> cluster.add(Role.STORAGE)).limit(3).toList();
+    cluster.up();
+    Eventually.passes(() ->
+        assertThat(cluster.access().storage().overview().join().tablets())
+            .anyMatch(it -> it.route().group() > 3 && it.phase() == TabletPhase.SERVING));
+    cli.ok("put", KEY, "revoked", "--timeout", "30s");
+    cluster.killAll();
+
+    startOn(snapshot);
+    newer.forEach(LocalNode::start);
+    cluster.node("cache-1").start();
+
+    assertHaltedFor("storage has two histories");
+    Path state = newer.getFirst().dataFolder().resolve("state");
+    assertThat(state).isDirectoryRecursivelyContaining("glob:**/state/group-[456]/data/vote");
+    newer.forEach(LocalNode::kill);
+    assertHaltedFor("storage has two histories");
+    cluster.killAll();
+    keeper.start();
+    Eventually.passes(
+        () -> assertThat(keeper.problems()).anyMatch(it -> it.contains("two histories")));
+  }
+
+  @Test
+  void aClusterCreatedByMistakeStopsAtAnOlderOnesDiskUntilThatIsDisowned() throws IOException {
+    cli.ok("put", KEY, "denied");
+    DiskImage older = stopAndCopy().get(keeper);
+    cluster.nodes().forEach(LocalNode::wipe);
+    cluster.found();
+    cli.run("disown", "--yes").fails(Exit.REFUSED, "nothing was changed");
+    cli.ok("put", KEY, "granted");
+
+    startOn(Map.of(keeper, older));
+
+    assertHaltedFor("(storage-3) has the data of an older cluster");
+    assertThat(keeper.problems()).anyMatch(problem -> problem.contains("so keep it"));
+    cli.run("disown").exits(Exit.REFUSED);
+    cli.ok("disown", "--yes");
+    Eventually.passes(() -> assertThat(cli.run("get", KEY).out()).isEqualTo("granted"));
+  }
+
+  private void assertHaltedFor(String cause) {
+    Eventually.passes(() ->
+        assertThat(cluster.node("controller-1").problems()).anyMatch(it -> it.contains(cause)));
+    Eventually.passes(() ->
+        assertThat(cli.run("get", KEY, "--timeout", "1s").exit()).isIn(Exit.REFUSED, Exit.UNKNOWN));
+  }
+
   private void assertStoppedBy(LocalNode node, String unwritable) {
     for (String name : List.of("storage-1", "storage-2")) {
       Eventually.passes(() ->
@@ -141,6 +214,11 @@ class TwoHistoriesIT {
 
   private Map<LocalNode, DiskImage> stopAndCopy() throws IOException {
     cluster.killAll();
+    return copyDisks();
+  }
+
+  /** The controller's comes first, so that it knows of no entry that the others lack. */
+  private Map<LocalNode, DiskImage> copyDisks() {
     Map<LocalNode, DiskImage> disks = new HashMap<>();
     for (Role role : List.of(Role.CONTROLLER, Role.STORAGE)) {
       for (LocalNode node : cluster.nodes(role)) {

@@ -35,10 +35,13 @@ public interface Consensus extends AutoCloseable {
       Witnesses witnesses);
 
   /**
-   * Closes this node's replica of {@code group}, if it is open, and deletes its data. Call it once
-   * the node has been {@linkplain Replica#remove removed}. It may join again afterwards.
+   * Closes this node's replica of {@code group}, if it is open, and deletes its data. Call it only
+   * if {@link Replica#disposal} or an operator allows it. The node may join again afterwards.
    */
   CompletableFuture<Void> destroy(String group);
+
+  /** Like {@link #destroy}, but the files stay on the disk until an operator deletes them. */
+  CompletableFuture<Void> setAside(String group);
 
   /** Closes every replica and waits for that, so it must not be called on a replica's loop. */
   @Override

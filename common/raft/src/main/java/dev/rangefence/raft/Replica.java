@@ -80,6 +80,20 @@ public interface Replica<C, R> {
   /** Whether this replica has been stopped in either way. Any thread may ask. */
   boolean isDisputed();
 
+  /**
+   * Whether this replica has acknowledged entries, and has met an unrelated group at work under its
+   * group's name. Only two histories of one cluster can have made both. Any thread may ask.
+   */
+  boolean hasMetNamesake();
+
+  /**
+   * Seeks proof that the group has dropped this replica and kept its acknowledged entries (G17). A
+   * peer that has gone on without them stops. Any thread may call, and it completes on any.
+   *
+   * @param retiredTerm the term in which the group had given all its data away, or 0
+   */
+  CompletableFuture<Disposal> disposal(long retiredTerm);
+
   /** The members as far as this replica knows, a change in progress included. Any thread. */
   Membership membership();
 

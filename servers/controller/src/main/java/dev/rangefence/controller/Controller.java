@@ -256,6 +256,7 @@ public final class Controller {
   private void watchGroup() {
     WitnessState witnessState = witnessState();
     ClusterId cluster = witnessState.cluster();
+    survey.noteOpen(cluster != null && !machine.state().closed());
     if (cluster != null && affiliation.join(cluster) && replica.leader().isPresent()) {
       sawVouchedLeader |= witnessState.vouchedTerm() == replica.status().term();
     }

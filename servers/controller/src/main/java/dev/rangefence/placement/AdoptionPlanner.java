@@ -5,11 +5,14 @@ import dev.rangefence.placement.Decision.Enrol;
 import dev.rangefence.placement.Decision.PutGroups;
 import dev.rangefence.placement.GroupPlan.Stage;
 import dev.rangefence.placement.NodeReports.Lead;
+import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupLife;
 import dev.rangefence.store.directory.PlacementMessage.NodeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,7 @@ final class AdoptionPlanner {
         .everyLead()
         .forEach((id, lead) -> {
           if (!busy.contains(id) && !plan.ended.contains(id)) {
-            decisions.addAll(follow(plan, id, lead));
+            decisions.addAll(follow(reports, id, lead));
           }
         });
     // A restored plan still lists the groups that have ended since the copy was made.
@@ -36,14 +39,15 @@ final class AdoptionPlanner {
         decisions.add(new EndGroup(group.id()));
       }
     }
-    // And a rebuilt one knows nothing of a group that ended while one of its nodes was away.
-    for (int id : reports.holders().keySet()) {
-      if (!plan.groups.containsKey(id)
-          && !plan.ended.contains(id)
+    // And it knows nothing of a later one that never formed. One that did is for Disputes.
+    for (Map.Entry<Integer, List<String>> held : reports.holders().entrySet()) {
+      int id = held.getKey();
+      if (!plan.knows(id)
+          && plan.fateOf(id).kind() == Fate.Kind.NONE
+          && held.getValue().stream().allMatch(node -> reports.isBlank(node, id))
           && decisions.isEmpty()
           && !plan.directory.isEmpty()
           && reports.hasHeardForARound()
-          && !reports.everyLead().containsKey(id)
           && reports.isAtRest()) {
         decisions.add(new EndGroup(id));
       }
@@ -51,12 +55,17 @@ final class AdoptionPlanner {
     return decisions.stream().distinct().<Step>map(Step.Decide::new).toList();
   }
 
-  private static List<Decision> follow(Plan plan, int id, Lead lead) {
+  private static List<Decision> follow(NodeReports reports, int id, Lead lead) {
+    Plan plan = reports.plan;
     GroupPlan planned = plan.groups.get(id);
     List<String> voters = lead.report().voterNames();
     if (lead.report().life() == GroupLife.RETIRED) {
-      return List.of(new EndGroup(id));
-    } else if (planned != null && planned.members().containsAll(voters)) {
+      long term = reports.replica(lead.node(), id).orElseThrow().term();
+      return List.of(
+          Decision.Witnessed.of(new Fate(id, Fate.Kind.RETIRED, term).asMark()), new EndGroup(id));
+    } else if (planned == null
+        ? mayBeContested(reports, id, lead)
+        : planned.members().containsAll(voters)) {
       return List.of();
     }
     List<Decision> strangers = new ArrayList<>();
@@ -66,6 +75,29 @@ final class AdoptionPlanner {
       }
     }
     return strangers.isEmpty() ? List.of(PutGroups.of(adopt(id, planned, lead))) : strangers;
+  }
+
+  /** Whether a group that the directory has in this one's place may yet say that it still is. */
+  private static boolean mayBeContested(NodeReports reports, int id, Lead lead) {
+    Plan plan = reports.plan;
+    Fate.Kind fate = plan.fateOf(id).kind();
+    return fate == Fate.Kind.RIVAL
+        || lead.tablets().routes().stream()
+            .flatMap(own -> plan.directory.routes(own.bounds()).stream())
+            .flatMap(known -> Stream.ofNullable(plan.groups.get(known.group())))
+            .distinct()
+            .filter(other -> reports.lead(other) == null)
+            .anyMatch(other -> fate == Fate.Kind.STRANGER || isStarting(reports, other));
+  }
+
+  private static boolean isStarting(NodeReports reports, GroupPlan group) {
+    return !reports.hasHeardForARound()
+        || (!reports.hasLostItsMajority(group)
+            && 2
+                    * group.members().stream()
+                        .filter(it -> reports.hasTakenPart(it, group.id()))
+                        .count()
+                > group.members().size());
   }
 
   private static GroupPlan adopt(int id, @Nullable GroupPlan planned, Lead lead) {

@@ -34,7 +34,11 @@ sealed interface Decision {
   /** Marks that have risen, and witnesses that have come or gone. */
   @Tag(6)
   record Witnessed(List<GroupMark> marks, List<String> joined, List<String> left)
-      implements Decision {}
+      implements Decision {
+    static Witnessed of(GroupMark mark) {
+      return new Witnessed(List.of(mark), List.of(), List.of());
+    }
+  }
 
   @Tag(7)
   record NoteBackup(long instantMillis) implements Decision {}

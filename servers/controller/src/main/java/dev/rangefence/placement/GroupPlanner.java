@@ -133,9 +133,7 @@ final class GroupPlanner {
 
   /** An old plan must not give a new group the id of one that it has not heard of yet. */
   private boolean knowsEveryGroup() {
-    return reports.holders().keySet().stream()
-            .allMatch(id -> plan.groups.containsKey(id) || plan.ended.contains(id))
-        && reports.isAtRest();
+    return reports.holders().keySet().stream().allMatch(plan::knows) && reports.isAtRest();
   }
 
   private void create(int firstId, List<List<Interval>> seeds) {
@@ -178,12 +176,13 @@ final class GroupPlanner {
     }
   }
 
+  /** {@link AdoptionPlanner} ends the group once its leader reports that it has retired. */
   private boolean retire(GroupPlan group, Lead lead) {
     boolean empty =
         group.stage() == Stage.RETIRING
             && lead.report().tablets().isEmpty()
             && !plan.routesTo(group.id());
-    return empty && steps.add(new Send(group.id(), new Order.Retire(), new EndGroup(group.id())));
+    return empty && steps.add(new Send(group.id(), new Order.Retire()));
   }
 
   /** Brings the group's own idea of its members into line. False if it is in line already. */

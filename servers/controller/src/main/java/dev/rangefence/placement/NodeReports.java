@@ -245,6 +245,11 @@ final class NodeReports {
     return replica(node, group).filter(it -> it.term() == 0 && it.appliedIndex() == 0).isPresent();
   }
 
+  /** Whether the node has opened its replica's files, and they hold something. */
+  boolean hasTakenPart(String node, int group) {
+    return replica(node, group).filter(it -> it.term() > 0 || it.appliedIndex() > 0).isPresent();
+  }
+
   boolean isGone(String node) {
     long usualNanos = goneAfter.toNanos();
     boolean withZone = zones.wasSilentSince(node, nowNanos - usualNanos);
@@ -316,15 +321,22 @@ final class NodeReports {
     return holders;
   }
 
-  /**
-   * Whether leaders of the plan's groups serve every position, and none is moving a tablet. No
-   * other group can then have any data that matters, however out of date the plan is.
-   */
+  /** Whether leaders of the plan's groups serve every position, and none is moving a tablet. */
   boolean isAtRest() {
-    List<Lead> leads =
-        plan.groups.values().stream().flatMap(group -> Stream.ofNullable(lead(group))).toList();
-    if (leads.stream().anyMatch(Lead::isMovingTablets)
-        || leads.stream().mapToDouble(lead -> lead.tablets().share()).sum() < NEARLY_ALL) {
+    return plannedLeads().stream().noneMatch(Lead::isMovingTablets) && hasEveryPosition();
+  }
+
+  private List<Lead> plannedLeads() {
+    return plan.groups.values().stream().flatMap(group -> Stream.ofNullable(lead(group))).toList();
+  }
+
+  /**
+   * Whether leaders of the plan's groups have every position, so that no other can rightly have
+   * one.
+   */
+  boolean hasEveryPosition() {
+    List<Lead> leads = plannedLeads();
+    if (leads.stream().mapToDouble(lead -> lead.tablets().share()).sum() < NEARLY_ALL) {
       return false;
     }
     IntervalMap<Boolean> served = new IntervalMap<>();

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Role;
@@ -15,6 +16,8 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.Witnesses;
+import dev.rangefence.store.directory.Fate;
+import dev.rangefence.store.directory.FormerCluster;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.NodeMessage;
@@ -55,6 +58,7 @@ public final class Placement implements AutoCloseable {
   private static final Set<Role> WITNESS_ROLES = Set.of(Role.CACHE, Role.STORAGE, Role.CONTROLLER);
   private static final int ROUTES_PER_PAGE = 512;
   private static final Duration MEMBERSHIP_PAUSE = Duration.ofMillis(500);
+  private static final Duration DISPUTE_PAUSE = Duration.ofMillis(100);
 
   private final Loop loop;
   private final Network network;
@@ -66,6 +70,8 @@ public final class Placement implements AutoCloseable {
   private volatile @Nullable PlacementLeader leader;
   private boolean changingMembers;
   private Timer follower = Timer.NONE;
+  private Timer disputeWatch = Timer.NONE;
+  private volatile @Nullable String dispute;
 
   private Placement(Network network, Loop loop, PlacementGate gate, PlacementSettings settings) {
     this.loop = loop;
@@ -94,15 +100,18 @@ public final class Placement implements AutoCloseable {
     Placement placement = new Placement(network, loop, gate, settings);
     placement.replica.complete(consensus.open(GROUP, founders, placement.plan, loop, witnesses));
     server.answer(PlacementMessage.PROTOCOL, loop, placement::answer);
-    loop.execute(() ->
-        placement.follower =
-            loop.every(MEMBERSHIP_PAUSE, () -> placement.follow(controllers.get())));
+    server.answer(FormerCluster.PROTOCOL, loop, (node, _) -> placement.hearFormer(node));
+    loop.execute(() -> {
+      placement.follower = loop.every(MEMBERSHIP_PAUSE, () -> placement.follow(controllers.get()));
+      placement.disputeWatch = loop.every(DISPUTE_PAUSE, placement::publishDispute);
+    });
     return placement;
   }
 
   /** Why the group cannot count on this replica just now, if it cannot. Any thread may ask. */
   public Optional<String> trouble() {
-    return Optional.ofNullable(replica().status().trouble())
+    return Optional.ofNullable(dispute)
+        .or(() -> Optional.ofNullable(replica().status().trouble()))
         .or(() -> Optional.ofNullable(leader).flatMap(PlacementLeader::trouble));
   }
 
@@ -139,6 +148,7 @@ public final class Placement implements AutoCloseable {
   public void close() {
     loop.execute(() -> {
       follower.cancel();
+      disputeWatch.cancel();
       adminCalls.close();
     });
   }
@@ -160,9 +170,14 @@ public final class Placement implements AutoCloseable {
     } else if (leader == null) {
       return completedFuture(notLeader());
     } else if (request instanceof Marks marks && WITNESS_ROLES.contains(caller.role())) {
+      leader.disputes.hear(caller, marks.marks());
       return leader.witnesses.hear(caller.name(), marks);
     } else if (request instanceof SaveMark(GroupMark mark) && caller.role() == Role.STORAGE) {
-      return leader.witnesses.keep(mark);
+      return Fate.isOne(mark) ? record(leader, Fate.of(mark)) : leader.witnesses.keep(mark);
+    } else if (request instanceof PlacementMessage.Objected objection
+        && caller.role() == Role.STORAGE) {
+      leader.disputes.hear(caller.name(), objection);
+      return completedFuture(new PlacementMessage.Done());
     } else if (request instanceof AskWitnesses question && caller.role() == Role.STORAGE) {
       return leader.witnesses.ask(caller.name(), question);
     } else if (request instanceof Report(NodeReport report)) {
@@ -180,6 +195,39 @@ public final class Placement implements AutoCloseable {
           .orElseGet(() -> completedFuture(new PlacementMessage.ReportAll()));
     }
     return new StorageAdminRequests(leader, adminCalls).answer(caller, request);
+  }
+
+  private CompletableFuture<FormerCluster> hearFormer(Peer node) {
+    PlacementLeader leading = leader;
+    ClusterId ours = network.affiliation().id();
+    ClusterId theirs = node.clusterId();
+    if (leading != null
+        && ours != null
+        && theirs != null
+        && theirs.foundedMillis() < ours.foundedMillis()) {
+      leading.disputes.hearPredecessor(node.name(), theirs);
+    }
+    return completedFuture(new FormerCluster.Heard());
+  }
+
+  private static CompletableFuture<PlacementMessage> record(PlacementLeader leader, Fate fate) {
+    return leader
+        .disputes
+        .record(fate)
+        .<PlacementMessage>thenApply(known -> new PlacementMessage.Witnessed(known.asMark()))
+        .exceptionally(_ ->
+            new Failed(StorageAdminException.Kind.UNAVAILABLE, "the controllers could not commit"));
+  }
+
+  /** A replica that is still catching up cannot say that there is none. */
+  private void publishDispute() {
+    PlacementLeader leading = leader;
+    Optional<String> found =
+        plan.dispute().describe(leading == null ? _ -> List.of() : leading.disputes::witnessesOf);
+    if (found.isPresent() || replica().status().trouble() == null) {
+      dispute = found.orElse(null);
+      gate.noteDisputed(found.isPresent());
+    }
   }
 
   /** A deposed leader may not know that a replica is wanted again, so it must delete nothing. */
@@ -207,15 +255,21 @@ public final class Placement implements AutoCloseable {
     writeNanos.ifPresent(nanos -> leader.reports.noteWriteNanos(report, nanos));
     CompletableFuture<Boolean> leads =
         leader.surplusOf(report).isEmpty() ? completedFuture(true) : replica().barrier();
-    String node = report.name();
-    return leads.thenApply(confirmed ->
-        confirmed
-            ? new Duties(
-                leader.dutiesOf(report),
-                leader.surplusOf(report),
-                leader.reports.isNeeded(node),
-                addresses())
-            : notLeader());
+    return leads.thenApply(confirmed -> confirmed ? dutiesOf(leader, report) : notLeader());
+  }
+
+  private PlacementMessage dutiesOf(PlacementLeader leader, NodeReport report) {
+    Duties duties =
+        new Duties(
+            leader.dutiesOf(report),
+            leader.surplusOf(report),
+            leader.reports.isNeeded(report.name()),
+            addresses());
+    return leader
+        .disputes
+        .reasonToStop()
+        .<PlacementMessage>map(why -> new PlacementMessage.DutiesInDispute(duties, why))
+        .orElse(duties);
   }
 
   private Routes routesFrom(long position) {

@@ -14,4 +14,10 @@ public interface PlacementGate {
 
   /** Whether an empty plan means a new cluster. If not, empty tablets would hide lost data. */
   boolean storageIsNew();
+
+  /** Whether storage is new, and the cluster serves without being loaded first. */
+  boolean startsEmpty();
+
+  /** Hears, again and again, whether the plan has a dispute on record (G18). */
+  void noteDisputed(boolean disputed);
 }

@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ final class PlacementLeader {
   final NodeReports reports;
   final WitnessRequests witnesses;
   final Reconciler reconciler;
+  final Disputes disputes;
   private final Plan plan;
   private final Replica<Decision, Boolean> replica;
   private final Loop loop;
@@ -99,6 +101,7 @@ final class PlacementLeader {
                     ? completedFuture(false)
                     : replica.submit(decision).thenApply(Outcome.Applied.class::isInstance));
     this.reconciler = new Reconciler(this, loop.clock(), initialNodes);
+    this.disputes = new Disputes(this, loop.clock());
     this.probes = new NodeProbes(network, loop, reports);
     this.brake = new TransferBrake(loop.clock());
     this.ticker = loop.every(TICK, this::tick);
@@ -160,29 +163,33 @@ final class PlacementLeader {
       // A node that is not on its own list cannot found the group anew, should it return wiped.
       boolean founding = group.stage() == GroupPlan.Stage.FORMING;
       duties.add(
-          new Duty(
+          duty(
               group.id(),
-              group.members().stream()
-                  .filter(member -> founding || !member.equals(node))
-                  .map(member -> new NodeName(member, plan.addressOf(member)))
-                  .toList()));
+              group.members().stream().filter(member -> founding || !member.equals(node))));
     }
     // Until it is adopted, a group that the plan lacks needs its peers' addresses to elect a
     // leader.
     Set<Integer> held = new TreeSet<>(reconciler.leaderlessGroupsOf(node));
     report.replicas().forEach(replica -> held.add(replica.group()));
     for (int id : held) {
-      if (!plan.groups.containsKey(id) && !plan.ended.contains(id)) {
+      GroupPlan left = plan.groups.get(id);
+      if (!plan.knows(id)) {
         duties.add(
-            new Duty(
+            duty(
                 id,
                 reports.holders().getOrDefault(id, List.of()).stream()
-                    .filter(peer -> !peer.equals(node) && plan.nodes.containsKey(peer))
-                    .map(peer -> new NodeName(peer, plan.addressOf(peer)))
-                    .toList()));
+                    .filter(peer -> !peer.equals(node) && plan.nodes.containsKey(peer))));
+      } else if (left != null
+          && !left.members().contains(node)
+          && reports.replica(node, id).isPresent()) {
+        duties.add(duty(id, left.members().stream()));
       }
     }
     return duties;
+  }
+
+  private Duty duty(int group, Stream<String> peers) {
+    return new Duty(group, peers.map(peer -> new NodeName(peer, plan.addressOf(peer))).toList());
   }
 
   /**
@@ -191,7 +198,7 @@ final class PlacementLeader {
   List<Integer> surplusOf(NodeReport report) {
     return report.replicas().stream()
         .map(NodeReport.ReplicaReport::group)
-        .filter(id -> isSurplus(report.name(), id))
+        .filter(id -> isSurplus(report.name(), id) && plan.dispute().isEmpty())
         .toList();
   }
 
@@ -220,6 +227,7 @@ final class PlacementLeader {
   boolean isSettled() {
     return !plan.groups.isEmpty()
         && busy.isEmpty()
+        && plan.dispute().isEmpty()
         && plan.groups.values().stream()
             .allMatch(group ->
                 reports.isWhole(group) && !requireNonNull(reports.lead(group)).isMovingTablets())
@@ -302,15 +310,35 @@ final class PlacementLeader {
                     .formatted(group.id(), group.members()))
             .orElse(null);
     if (undecided == 0) {
-      GroupPlanner.steps(reports, gate.storageIsNew() ? initialNodes : Integer.MAX_VALUE, busy)
-          .forEach(this::take);
+      if (gate.startsEmpty()) {
+        disputes.awaitPredecessor();
+      }
+      Set<Integer> leftAlone = new TreeSet<>(disputes.review());
+      leftAlone.addAll(busy);
+      planAround(leftAlone);
     }
+  }
+
+  /**
+   * During a dispute nothing moves, but an adoption may show that the plan was only out of date.
+   */
+  private void planAround(Set<Integer> leftAlone) {
+    if (undecided > 0) {
+      return;
+    } else if (!plan.dispute().isEmpty()) {
+      AdoptionPlanner.steps(reports, leftAlone).forEach(this::take);
+      return;
+    }
+    GroupPlanner.steps(reports, gate.storageIsNew() ? initialNodes : Integer.MAX_VALUE, leftAlone)
+        .forEach(this::take);
     if (undecided == 0) {
+      leftAlone.addAll(busy);
       if (openTransfers == 0) {
-        LeaderPlanner.steps(reports, group -> busy.contains(group) || brake.isResting(group))
+        LeaderPlanner.steps(reports, group -> leftAlone.contains(group) || brake.isResting(group))
             .forEach(this::take);
       }
-      TabletPlanner.steps(reports, busy).forEach(this::take);
+      leftAlone.addAll(busy);
+      TabletPlanner.steps(reports, leftAlone).forEach(this::take);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.rangefence.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.codec.Codec;
@@ -15,6 +16,7 @@ import dev.rangefence.placement.Decision.SetDraining;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.store.directory.Directory;
+import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletRoute;
@@ -25,6 +27,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -73,7 +76,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
   final Map<Integer, GroupPlan> groups = new TreeMap<>();
   final Directory directory = new Directory();
   final Set<Integer> ended = new TreeSet<>();
-  final Map<Integer, GroupMark> marks = new TreeMap<>();
+  final NavigableMap<Integer, GroupMark> marks = new TreeMap<>();
   final Set<String> witnesses = new TreeSet<>();
   private final Consumer<Boolean> onLeading;
   private int nextGroup = 1;
@@ -104,6 +107,35 @@ final class Plan implements StateMachine<Decision, Boolean> {
   /** Whether the directory sends any position to the group. */
   boolean routesTo(int group) {
     return directory.routes(Interval.ALL).stream().anyMatch(route -> route.group() == group);
+  }
+
+  /** Whether the group is in the plan, or was. */
+  boolean knows(int group) {
+    return groups.containsKey(group) || ended.contains(group);
+  }
+
+  Fate fateOf(int group) {
+    return Fate.of(marks.getOrDefault(-group, GroupMark.none(-group)));
+  }
+
+  Predecessor predecessor() {
+    return Predecessor.of(marks.getOrDefault(Predecessor.GROUP, GroupMark.none(Predecessor.GROUP)));
+  }
+
+  /** What shows another history than this plan's, and has not been disowned (G18). */
+  Dispute dispute() {
+    List<Fate> contested =
+        marks.headMap(0, false).descendingMap().values().stream()
+            .map(Fate::of)
+            .filter(fate ->
+                switch (fate.kind()) {
+                  case STRANGER -> !knows(fate.group());
+                  case RIVAL -> !ended.contains(fate.group());
+                  case NONE, GIVEN_UP, RETIRED -> false;
+                })
+            .toList();
+    Predecessor older = predecessor();
+    return new Dispute(contested, older.standing() == Predecessor.Standing.HEARD ? older : null);
   }
 
   List<GroupPlan> groupsOn(String node) {

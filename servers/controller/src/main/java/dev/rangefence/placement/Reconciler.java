@@ -6,6 +6,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.placement.NodeReports.Lead;
 import dev.rangefence.placement.Step.Send;
+import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupLife;
 import dev.rangefence.store.directory.NodeMessage.GetHoldings;
 import dev.rangefence.store.directory.NodeMessage.GetVoters;
@@ -58,6 +59,12 @@ final class Reconciler {
   private List<String> waived = List.of();
   private long allowedNanos;
   private boolean looking;
+
+  /** Whether an operator has declared the disks gone that were not heard. */
+  private boolean wentOnInDoubt;
+
+  /** The groups whose files that operator was told of. */
+  private final Set<Integer> namedInDoubt = new TreeSet<>();
 
   Reconciler(PlacementLeader leader, Clock clock, int initialNodes) {
     this.initialNodes = initialNodes;
@@ -143,6 +150,10 @@ final class Reconciler {
     if (claims.isMoving() || !waived.containsAll(doubts)) {
       return completedFuture(null);
     }
+    if (!doubts.isEmpty()) {
+      wentOnInDoubt = true;
+      namedInDoubt.addAll(unheard.keySet());
+    }
     List<Send> cleanUp = claims.cleanUp();
     if (!cleanUp.isEmpty()) {
       return send(cleanUp);
@@ -206,10 +217,21 @@ final class Reconciler {
     return send(claims.adoptions(heir.get()));
   }
 
-  /** A group that had no say may return with later generations, and must not take anything back. */
+  /**
+   * A group that had no say may return with later generations, and must not take anything back. One
+   * that nobody has even heard of stays unknown, and so would start a dispute (G18), unless an
+   * operator has given it up.
+   */
   private CompletableFuture<Void> finish(List<TabletRoute> routes, Set<Integer> heard) {
+    int next = nextGroup();
+    namedInDoubt.stream()
+        .filter(id -> !heard.contains(id))
+        .forEach(id -> leader.disputes.record(new Fate(id, Fate.Kind.GIVEN_UP)));
     return leader
-        .decide(new Decision.KeepOnly(List.copyOf(heard), nextGroup()))
+        .decide(
+            new Decision.KeepOnly(
+                List.copyOf(heard), wentOnInDoubt ? next : next - SKIPPED_GROUP_IDS))
+        .thenCompose(_ -> leader.decide(new Decision.EndGroup(next - 1)))
         .thenCompose(_ -> leader.decide(new Decision.Learn(routes)));
   }
 

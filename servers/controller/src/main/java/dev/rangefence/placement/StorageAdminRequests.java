@@ -7,6 +7,7 @@ import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.PlacementMessage;
@@ -82,6 +83,17 @@ final class StorageAdminRequests {
         leader.reconciler.allow(giveUp, despiteDoubts);
         yield completedFuture(new PlacementMessage.Reconciling(leader.reconciler.state()));
       }
+      case PlacementMessage.GetDispute _ ->
+          completedFuture(
+              new PlacementMessage.Disputed(
+                  plan.dispute().asMarks(),
+                  plan.dispute().describe(leader.disputes::witnessesOf).orElse("")));
+      case PlacementMessage.Disown(List<GroupMark> evidence) ->
+          evidence.containsAll(plan.dispute().asMarks())
+              ? outcomeOf(leader.disputes.disown(plan.dispute()))
+              : fail(
+                  Kind.REFUSED,
+                  "more has been heard meanwhile, so nothing was changed: run this again");
       case GetRefusals(long position) -> refusals(position);
       default -> fail(Kind.REFUSED, "not a request");
     };

@@ -5,8 +5,6 @@ import dev.rangefence.placement.NodeReports.Lead;
 import dev.rangefence.placement.Step.Send;
 import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.TabletInfo;
-import dev.rangefence.store.directory.TabletPhase;
-import dev.rangefence.store.directory.TabletRoute;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,10 +47,7 @@ final class TabletPlanner {
       if (lead == null || busy.contains(group.id())) {
         continue;
       }
-      Optional<Order> outdated = planner.outdatedCopy(group, lead);
-      if (outdated.isPresent()) {
-        planner.steps.add(new Send(group.id(), outdated.get()));
-      } else if (lead.isMovingTablets()) {
+      if (lead.isMovingTablets()) {
         planner.clearLeftover(group, lead);
       } else if (group.stage() == Stage.RETIRING
           ? !lead.owned().isEmpty()
@@ -63,36 +58,6 @@ final class TabletPlanner {
     }
     planner.pair(free);
     return planner.steps;
-  }
-
-  /**
-   * G15. A group that went back unnoticed by a recovery may claim what another has. The directory's
-   * choice has taken the writes since, and moving the other copy would make it win.
-   */
-  private Optional<Order> outdatedCopy(GroupPlan group, Lead lead) {
-    for (TabletRoute own : lead.tablets().strays(group.id(), reports.plan.directory)) {
-      for (TabletRoute known : reports.plan.directory.routes(own.bounds())) {
-        if (known.group() != own.group()
-            && known.generation() >= own.generation()
-            && isServing(lead, own)
-            && isServed(known)) {
-          return Optional.of(new Order.Cede(own, known.bounds()));
-        }
-      }
-    }
-    return Optional.empty();
-  }
-
-  private static boolean isServing(Lead lead, TabletRoute route) {
-    return lead.owned().stream()
-        .anyMatch(it -> it.route().equals(route) && it.phase() == TabletPhase.SERVING);
-  }
-
-  private boolean isServed(TabletRoute route) {
-    GroupPlan group = reports.plan.groups.get(route.group());
-    Lead lead = group == null ? null : reports.lead(group);
-    return lead != null
-        && lead.owned().stream().anyMatch(it -> it.route().bounds().contains(route.bounds()));
   }
 
   private void clearLeftover(GroupPlan group, Lead lead) {

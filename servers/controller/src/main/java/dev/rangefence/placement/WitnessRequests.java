@@ -89,7 +89,7 @@ final class WitnessRequests {
     this.loop = loop;
     this.commit = commit;
     this.id = loop.random().nextLong();
-    this.marks = new TreeMap<>(plan.marks);
+    this.marks = new TreeMap<>(plan.marks.tailMap(1));
     this.tickedNanos = loop.clock().nanos();
     this.listeningSinceNanos = tickedNanos;
     plan.witnesses.forEach(witness -> receipts.put(witness, tickedNanos));
@@ -221,7 +221,8 @@ final class WitnessRequests {
 
   private void raise(GroupMark mark) {
     GroupMark old = marks.get(mark.group());
-    if (!plan.ended.contains(mark.group())
+    if (mark.group() > 0
+        && !plan.ended.contains(mark.group())
         && !marks.merge(mark.group(), mark, GroupMark::merge).equals(old)) {
       save();
     }

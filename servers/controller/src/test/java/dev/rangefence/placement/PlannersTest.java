@@ -312,21 +312,6 @@ final class PlannersTest {
     assertThat(groupSteps()).containsExactly(new Decide(new EndGroup(3)));
   }
 
-  @Test
-  void aCopyIsCededOnceTheDirectoryPrefersAnotherThoughItsOwnReportsNeverChange() {
-    threeGroups();
-    TabletRoute own = new TabletRoute(THIRDS.getFirst(), 1, 1);
-    decide(new Decision.Learn(List.of(own)));
-    runs(2, "bca", THIRDS.get(0), THIRDS.get(1));
-    pass(Duration.ofSeconds(1));
-    Send cede = new Send(1, new Order.Cede(own, own.bounds()));
-    assertThat(TabletPlanner.steps(reports, Set.of())).doesNotContain(cede);
-
-    decide(new Decision.Learn(List.of(new TabletRoute(own.bounds(), 2, 2))));
-
-    assertThat(TabletPlanner.steps(reports, Set.of())).contains(cede);
-  }
-
   private static boolean makesGroup(Step step, int id) {
     return step instanceof Decide(PutGroups(List<GroupPlan> groups))
         && groups.getFirst().id() == id;

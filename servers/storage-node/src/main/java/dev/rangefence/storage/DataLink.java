@@ -102,7 +102,7 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
   private CompletableFuture<StorageMessage> serve(ToGroup asked) {
     String sender = link.peer().name();
     long arrivedNanos = link.loop().clock().nanos();
-    Group group = groups.get(asked.group());
+    Group group = groups.serving(asked.group());
     CompletableFuture<StorageMessage> answer =
         group == null ? completedFuture(NO_LEADER) : group.answer(sender, asked.request());
     return answer.thenApply(message -> {
@@ -118,7 +118,7 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
   /** G12. The leader checks the request as any other, so a late relay is only a late request. */
   private CompletableFuture<StorageMessage> relay(ToGroup asked) {
     Optional<Address> leader =
-        Optional.ofNullable(groups.get(asked.group())).flatMap(Group::otherLeader);
+        Optional.ofNullable(groups.serving(asked.group())).flatMap(Group::otherLeader);
     if (leader.isEmpty()) {
       return completedFuture(NO_LEADER);
     }

@@ -1,6 +1,7 @@
 package dev.rangefence.storage;
 
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.Member;
 import dev.rangefence.storage.group.Group;
 import dev.rangefence.storage.group.GroupContext;
@@ -13,7 +14,10 @@ import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,12 @@ final class Groups {
   private final List<Loop> loops;
   private final Map<Integer, Group> open = new ConcurrentSkipListMap<>();
   private final Set<Integer> deleting = ConcurrentHashMap.newKeySet();
+
+  /** For each replica that placement has not wanted here since the question was put. */
+  private final Map<Integer, CompletableFuture<Disposal>> disposals = new TreeMap<>();
+
+  private volatile @Nullable String dispute;
+  private volatile Runnable onDisputeChange = () -> {};
 
   /** Opens what the disk holds, so that a restart needs no controller. */
   Groups(GroupContext context, Outside outside, List<Loop> loops) {
@@ -45,6 +55,30 @@ final class Groups {
     return open.get(id);
   }
 
+  /**
+   * The replica, unless the cluster's history is in dispute (G18). A halt of the controllers ends
+   * only hits: a cache server without a lease reads on from storage.
+   */
+  @Nullable Group serving(int id) {
+    return dispute == null ? open.get(id) : null;
+  }
+
+  Optional<String> dispute() {
+    return Optional.ofNullable(dispute);
+  }
+
+  void setDispute(@Nullable String description) {
+    boolean changes = (dispute == null) != (description == null);
+    dispute = description;
+    if (changes) {
+      onDisputeChange.run();
+    }
+  }
+
+  void watchDispute(Runnable onChange) {
+    onDisputeChange = onChange;
+  }
+
   Collection<Group> all() {
     return open.values();
   }
@@ -55,13 +89,32 @@ final class Groups {
           duty.group(),
           duty.peers().stream().map(peer -> new Member(peer.name(), peer.address())).toList());
     }
+    disposals.keySet().retainAll(duties.delete());
     for (int id : duties.delete()) {
-      Group group = open.remove(id);
+      Group group = open.get(id);
       if (group != null) {
-        LOG.log(Level.INFO, "deleting the replica of {0}", Group.nameOf(id));
-        deleting.add(id);
-        group.destroy().whenComplete((_, _) -> deleting.remove(id));
+        release(id, group, duties.hold().stream().noneMatch(duty -> duty.group() == id));
       }
+    }
+  }
+
+  /** The plan may have gone back in time, so its word alone deletes nothing (G17). */
+  private void release(int id, Group group, boolean ended) {
+    CompletableFuture<Disposal> answer = disposals.computeIfAbsent(id, _ -> group.disposal(ended));
+    if (!answer.isDone()) {
+      return;
+    }
+    disposals.remove(id);
+    Disposal disposal = answer.exceptionally(_ -> Disposal.KEEP).join();
+    if (disposal != Disposal.KEEP) {
+      LOG.log(
+          Level.INFO,
+          "{0} the replica of {1}",
+          disposal == Disposal.DELETE ? "deleting" : "setting aside",
+          Group.nameOf(id));
+      open.remove(id);
+      deleting.add(id);
+      group.dispose(disposal).whenComplete((_, _) -> deleting.remove(id));
     }
   }
 

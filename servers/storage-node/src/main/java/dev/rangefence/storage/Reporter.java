@@ -91,6 +91,16 @@ final class Reporter {
     placement.close();
   }
 
+  private @Nullable PlacementMessage withoutDispute(@Nullable PlacementMessage answer) {
+    if (answer instanceof PlacementMessage.DutiesInDispute(Duties duties, String why)) {
+      groups.setDispute(why);
+      return duties;
+    } else if (answer instanceof Duties) {
+      groups.setDispute(null);
+    }
+    return answer;
+  }
+
   void report() {
     List<NodeReport.ReplicaReport> replicas = groups.all().stream().map(Group::report).toList();
     NodeReport report =
@@ -106,10 +116,11 @@ final class Reporter {
                 ? new ShortReport(changes.get(), counts.writeNanos())
                 : new Report(report),
             TIMEOUT)
-        .whenComplete((reply, _) -> {
+        .whenComplete((answer, _) -> {
           if (closed) {
             return;
           }
+          PlacementMessage reply = withoutDispute(answer);
           loop.schedule(reply instanceof Duties ? PAUSE : RETRY_PAUSE, this::report);
           boolean needed = loop.clock().nanos() - answeredNanos < SILENCE.toNanos();
           known = null;

@@ -1,6 +1,7 @@
 package dev.rangefence.storage;
 
 import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.ClusterTracker;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -14,9 +15,11 @@ import dev.rangefence.raft.Workers;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.jraft.JRaftConsensus;
 import dev.rangefence.raft.jraft.RaftSettings;
+import dev.rangefence.raft.jraft.SetAside;
 import dev.rangefence.storage.engine.RocksEngines;
 import dev.rangefence.storage.engine.RocksLibrary;
 import dev.rangefence.storage.group.GroupContext;
+import dev.rangefence.store.directory.FormerCluster;
 import dev.rangefence.store.replicated.Lane;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,6 +46,7 @@ public final class StorageNode implements RunningNode {
   private final StorageServer server;
   private final ControllerLogWitness controllerLog;
   private final ClusterTracker tracker;
+  private final Caller<FormerCluster> successors;
 
   private StorageNode(Host host, StorageSettings settings) throws IOException {
     RocksLibrary.load(settings.folder());
@@ -81,20 +85,17 @@ public final class StorageNode implements RunningNode {
             host.controllers(),
             host.meters());
 
+    DisputeFile.keep(settings.folder(), server.groups(), workers);
     controllerLog =
         new ControllerLogWitness(
             settings.folder(), host.network(), first, workers, server::controllers);
-    first.every(
-        DISPUTE_PAUSE,
-        () -> {
-          if (server.isDisputed()) {
-            askControllers(host.network(), first, it -> it.withTimeout(DISPUTE_PAUSE).dispute());
-          }
-        });
     tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
+    successors = new Caller<>(host.network(), FormerCluster.PROTOCOL, first);
+    first.every(DISPUTE_PAUSE, () -> tellOfOtherHistories(host, first));
     host.addHealthCheck("cluster", () -> tracker.trouble().or(tracker::vacancy));
     host.addHealthCheck("replicas", server::trouble);
     host.addHealthNote("witness", server::witnessTrouble);
+    host.addHealthNote("files", SetAside.in(settings.folder())::note);
   }
 
   public static RunningNode start(Host host, StorageSettings settings) {
@@ -102,6 +103,17 @@ public final class StorageNode implements RunningNode {
       return new StorageNode(host, settings);
     } catch (IOException e) {
       throw new StartupException("cannot open " + settings.folder() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void tellOfOtherHistories(Host host, Loop loop) {
+    server.reportOtherHistories();
+    if (server.isDisputed()) {
+      askControllers(host.network(), loop, it -> it.withTimeout(DISPUTE_PAUSE).dispute());
+    }
+    if (tracker.isDisplaced() && !consensus.storedGroups().isEmpty()) {
+      host.controllers()
+          .forEach(it -> successors.call(it, new FormerCluster.StillHere(), DISPUTE_PAUSE));
     }
   }
 
@@ -122,6 +134,7 @@ public final class StorageNode implements RunningNode {
   @Override
   public void close() {
     tracker.close();
+    successors.close();
     controllerLog.close();
     server.close();
     consensus.close();

@@ -109,14 +109,23 @@ public final class StorageServer {
 
   /** Why some group cannot count on this node just now, if one cannot. */
   public Optional<String> trouble() {
-    return reporter
-        .trouble()
+    return groups
+        .dispute()
+        .or(reporter::trouble)
         .or(() -> groups.all().stream().flatMap(group -> group.trouble().stream()).findFirst());
   }
 
   /** Whether a replica here has stopped between two histories (G9). */
   boolean isDisputed() {
     return groups.all().stream().anyMatch(Group::isDisputed);
+  }
+
+  void reportOtherHistories() {
+    groups.all().forEach(Group::reportOtherHistories);
+  }
+
+  Groups groups() {
+    return groups;
   }
 
   /** Says so if this node cannot report what it has seen of the groups (G11). */

@@ -53,7 +53,8 @@ final class OldPlanStoriesTest {
     long copy = placement.end().index();
     shrink(2, 4);
     List<String> nodes = List.of("storage-1", "storage-5", "storage-6");
-    List<String> groups = storage.disks.get("storage-1").storedGroups();
+    List<String> groups =
+        storage.overview().groups().stream().map(it -> Group.nameOf(it.id())).toList();
     nodes.forEach(storage.raft::isolate);
     world.runFor(Duration.ofSeconds(2));
 
@@ -92,6 +93,7 @@ final class OldPlanStoriesTest {
     storage.crash("storage-4");
     world.runFor(SimStorage.GONE_AFTER.plusSeconds(5));
     storage.settle();
+    storage.storageIsNew = false;
     restore(0);
 
     storage.start("storage-4");
@@ -100,7 +102,7 @@ final class OldPlanStoriesTest {
   }
 
   @Test
-  void aGroupThatWentBackDropsATabletThatTheDirectoryHasElsewhere() {
+  void aGroupThatWentBackStopsTheClusterAndOnlyARecoveryDropsItsOutdatedTablet() {
     Key key = KEYS.getFirst();
     int sender = storage.tabletOf(key).group();
     FakeGroup log = storage.raft.group(Group.nameOf(sender));
@@ -114,6 +116,11 @@ final class OldPlanStoriesTest {
     nodes.forEach(storage::start);
 
     restore(copy);
+
+    assertThat(storage.disputed).isTrue();
+
+    storage.storageIsNew = false;
+    restore(0);
 
     StorageOverview overview = assertWhole(3);
     assertThat(overview.groups().stream().mapToLong(StorageOverview.Group::bytes).sum())
@@ -142,6 +149,7 @@ final class OldPlanStoriesTest {
 
   private StorageOverview assertWhole(int nodes) {
     StorageOverview overview = storage.settle();
+    assertThat(storage.disputed).isFalse();
     assertThat(overview.groups())
         .hasSize(nodes)
         .allMatch(group -> group.whole() && group.members().size() == 3);

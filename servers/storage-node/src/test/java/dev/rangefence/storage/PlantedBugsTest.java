@@ -22,6 +22,14 @@ final class PlantedBugsTest {
           LostDisksStoriesTest stories = new LostDisksStoriesTest();
           stories.prepare(folder);
           stories.goOnWithHalfACopy();
+        } else if (story.startsWith("a rollback")) {
+          RollbackStoriesTest stories = new RollbackStoriesTest();
+          stories.folder = folder;
+          switch (story) {
+            case "a rollback, and one node returns" -> stories.bringBack(1);
+            case "a rollback, and all return" -> stories.startTheNewerNodesFirst();
+            default -> stories.returnLate();
+          }
         } else {
           WitnessStoriesTest stories = new WitnessStoriesTest();
           stories.prepare(folder);
@@ -32,6 +40,30 @@ final class PlantedBugsTest {
         return failure.getMessage();
       }
     }
+  }
+
+  @Test
+  void withUnknownGroupsIgnoredARollbackGoesUnnoticed() {
+    Mutant mutant = new Mutant("placement.Disputes", "isAccountedFor", Mutant::returnTrue);
+
+    assertThat(mutant.failureOf(Stories.class, folder, "a rollback, and one node returns"))
+        .contains("the dispute");
+  }
+
+  @Test
+  void withOverlapsIgnoredTwoHistoriesAreMixed() {
+    Mutant mutant = new Mutant("placement.Disputes", "overlap", Mutant::returnFalse);
+
+    assertThat(mutant.failureOf(Stories.class, folder, "a rollback, and all return"))
+        .contains("the dispute");
+  }
+
+  @Test
+  void withEveryEndedGroupTakenForGivenUpTheLastCopyIsDeleted() {
+    Mutant mutant = new Mutant("storage.group.Group", "isGivenUp", Mutant::returnTrue);
+
+    assertThat(mutant.failureOf(Stories.class, folder, "a rollback, and a late return"))
+        .contains("the files set aside");
   }
 
   @Test

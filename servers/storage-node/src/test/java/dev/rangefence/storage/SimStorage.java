@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,9 @@ final class SimStorage {
   boolean floorsAvailable = true;
   boolean storageIsNew = true;
   int initialNodes = 3;
+
+  /** Whether placement would have the controllers halt. */
+  boolean disputed;
 
   /** The threads that read the disk wait for this. */
   CompletableFuture<Void> diskReads = CompletableFuture.completedFuture(null);
@@ -115,7 +119,7 @@ final class SimStorage {
             consensus,
             all,
             () -> all,
-            new NoControllers(storageIsNew),
+            new NoControllers(storageIsNew, now -> disputed = now),
             Witnesses.NONE,
             process,
             process,
@@ -221,7 +225,18 @@ final class SimStorage {
   }
 
   /** Placement runs alone here. */
-  private record NoControllers(boolean storageIsNew) implements PlacementGate {
+  private record NoControllers(boolean storageIsNew, Consumer<Boolean> disputes)
+      implements PlacementGate {
+    @Override
+    public boolean startsEmpty() {
+      return storageIsNew;
+    }
+
+    @Override
+    public void noteDisputed(boolean disputed) {
+      disputes.accept(disputed);
+    }
+
     @Override
     public boolean admits(Peer caller, PlacementMessage request) {
       return true;

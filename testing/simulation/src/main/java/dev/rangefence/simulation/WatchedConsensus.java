@@ -49,6 +49,11 @@ record WatchedConsensus(Consensus real, Oracle oracle) implements Consensus {
   }
 
   @Override
+  public CompletableFuture<Void> setAside(String group) {
+    return real.setAside(group);
+  }
+
+  @Override
   public void close() {
     real.close();
   }

@@ -3,6 +3,7 @@ package dev.rangefence.raft.admission;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.admission.Inquiry.Claim;
 import java.time.Duration;
@@ -122,6 +123,11 @@ public final class Admission {
   /** Whether a peer has an acknowledged entry that this log has bypassed. Any thread may ask. */
   public boolean isDisputed() {
     return reminders.objection().isPresent();
+  }
+
+  /** See {@link Replica#hasMetNamesake}. */
+  public boolean hasMetNamesake() {
+    return reminders.hasMetNamesake();
   }
 
   /** Call it with the term of each Raft message, before asking what the replica may do. */

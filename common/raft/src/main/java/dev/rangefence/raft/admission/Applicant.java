@@ -131,12 +131,14 @@ final class Applicant {
   /** Once the successor has committed without it, this replica may as well have an empty disk. */
   private void yieldTo(Report successor, RollCall roll) {
     then(
-        inquirer.ask(successor.from().address(), new Prove(), false),
-        answer ->
-            answer
-                .filter(report -> report.lineage() == successor.lineage() && report.proof() != null)
-                .ifPresentOrElse(
-                    report -> replica.startOver(report.lineage()), () -> choose(roll)));
+        inquirer.groupGoesOnWith(replica.acknowledged(), it -> it.lineage() == successor.lineage()),
+        proven -> {
+          if (proven) {
+            replica.startOver(successor.lineage());
+          } else {
+            choose(roll);
+          }
+        });
   }
 
   private void choose(RollCall roll) {

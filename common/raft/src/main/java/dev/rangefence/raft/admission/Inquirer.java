@@ -1,6 +1,10 @@
 package dev.rangefence.raft.admission;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.rangefence.core.Address;
+import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.admission.Inquiry.Claim;
 import dev.rangefence.raft.admission.Inquiry.Prove;
 import dev.rangefence.raft.admission.Inquiry.Purpose;
 import java.util.ArrayList;
@@ -21,14 +25,29 @@ public final class Inquirer {
   }
 
   /**
-   * Asks for proof that a majority without this replica is committing entries. Only with that may a
-   * replica throw its own files away.
+   * Asks for proof that a leader has {@code entry}, and is committing further ones. Only with that
+   * may a replica throw its own files away (G17). Every peer is reminded of the entry meanwhile.
+   *
+   * @param counts whether that leader's majority can be one without this replica
    */
-  public CompletableFuture<Boolean> groupGoesOnAlone() {
-    Predicate<List<Report>> proven =
-        reports ->
-            reports.stream().anyMatch(it -> it.proof() != null && !roster.isForeign(it.lineage()));
-    return askAll(roster.addressesToAsk(), new Prove(), proven).thenApply(proven::test);
+  public CompletableFuture<Boolean> groupGoesOnWith(LogPosition entry, Predicate<Report> counts) {
+    Predicate<Report> keeper =
+        it ->
+            it.name().equals(it.state().leader()) && roster.isKin(it.lineage()) && counts.test(it);
+    return askAll(
+            roster.addressesToAsk(), Claim.reminderOf(entry), all -> all.stream().anyMatch(keeper))
+        .thenCompose(confirming ->
+            confirming.stream()
+                .filter(keeper)
+                .findFirst()
+                .map(this::commits)
+                .orElseGet(() -> completedFuture(false)));
+  }
+
+  private CompletableFuture<Boolean> commits(Report leader) {
+    return ask(leader.from().address(), new Prove(), false)
+        .thenApply(answer ->
+            answer.map(Report::proof).filter(it -> it.term() == leader.state().term()).isPresent());
   }
 
   /** Completes once the reports are {@code enough}, or each peer has answered or failed to. */

@@ -34,5 +34,9 @@ public record Inquiry(
   @Tag(3)
   public record Claim(long term, LogPosition floor) implements Purpose {
     static final long NO_TERM = 0;
+
+    static Claim reminderOf(LogPosition entry) {
+      return new Claim(NO_TERM, entry);
+    }
   }
 }

@@ -11,10 +11,7 @@ public interface LocalReplica {
   /** That of the durable log. */
   Ancestry ancestry();
 
-  /**
-   * An entry of this log that is durably known to have been acknowledged, from the last era that
-   * has one. The start if none is known.
-   */
+  /** The last entry of this log that is known to have been acknowledged, or else the start. */
   LogPosition acknowledged();
 
   /** Ends this run, so that its files are thrown away and fetched anew. */

@@ -34,7 +34,7 @@ final class Obstacles {
   static String forked(RollCall roll) {
     return "waiting to replace entries that the group gave up: "
         + (roll.silentVoters().isEmpty()
-            ? "most disks have them, so stop this node, delete the group's folder here, and see"
+            ? "most disks have them, so stop this node, move the group's folder aside, and see"
                 + " \"Lost disks\" in deployment.md"
             : "start the group's other voters");
   }
@@ -60,8 +60,8 @@ final class Obstacles {
 
   static String abandoned(LogPosition acknowledged) {
     return ("this disk is from a history that the cluster abandoned when it went back in time: it"
-            + " went on without entry %d of term %d, which was acknowledged. Stop this node, empty"
-            + " its folder, and see \"Lost disks\" in deployment.md")
+            + " went on without entry %d of term %d, which was acknowledged. Stop this node, keep"
+            + " its folder, and see \"Two histories\" in deployment.md")
         .formatted(acknowledged.index(), acknowledged.term());
   }
 
@@ -75,10 +75,10 @@ final class Obstacles {
   static String tooFewVoters(RollCall roll) {
     if (roll.hasSuccessors()) {
       return "this disk is a copy from before the group's ledgers were deleted, and catches up once"
-          + " the group works without it: start its other voters, or empty this one";
+          + " the group works without it: start its other voters, or move this folder aside";
     } else if (roll.hasStrangers()) {
       return "this disk or a peer's is from another cluster, or is a copy from before the group's"
-          + " ledgers were deleted: empty the one that is";
+          + " ledgers were deleted: move that folder aside";
     } else if (!roll.isVoter()) {
       return "waiting for a leader to admit this replica: start the group's voters, or add it";
     }

@@ -12,10 +12,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * Makes each replica a witness of its own group, for when the other witnesses are from an abandoned
  * history too (G9).
  *
- * <p>A replica keeps a {@linkplain LocalReplica#acknowledged position that was acknowledged}. Only
- * a leap of the term can take a log past that entry without it. So the replica takes nothing from a
- * leader beyond such a leap until that has confirmed the entry, and it reminds every peer whose log
- * is beyond one. A peer that has bypassed the entry stays out from then on.
+ * <p>A replica keeps the last {@linkplain LocalReplica#acknowledged position that was
+ * acknowledged}. Only a leap of the term can take a log past that entry without it. So the replica
+ * takes nothing from a leader beyond such a leap until that has confirmed the entry, and it reminds
+ * every peer whose log is beyond one. A peer that has bypassed the entry stays out from then on.
  *
  * <p>Neither side can tell which of the two histories is the later one, so neither gives way. The
  * objection ends when its replica has been emptied, or with this run.
@@ -26,6 +26,7 @@ final class Reminders {
   private final Inquirer inquirer;
   private final Map<String, LogPosition> objections = new ConcurrentSkipListMap<>();
   private long confirmedTerm;
+  private volatile boolean metNamesake;
 
   Reminders(Roster roster, LocalReplica replica, Peers peers) {
     this.roster = roster;
@@ -58,6 +59,16 @@ final class Reminders {
     LogPosition last = peer.state().last();
     objections.computeIfPresent(peer.name(), (_, entry) -> last.reaches(entry) ? entry : null);
     remindIfBeyond(peer.from(), last.term());
+    if (peer.state().admitted()
+        && !roster.isKin(peer.lineage())
+        && !replica.acknowledged().equals(LogPosition.START)) {
+      metNamesake = true;
+    }
+  }
+
+  /** Such a peer cannot be reminded of anything, since its log has no entry in common with this. */
+  boolean hasMetNamesake() {
+    return metNamesake;
   }
 
   /** Says that {@code peer} has an entry of {@code term}, or claims that term. */
@@ -86,8 +97,7 @@ final class Reminders {
   }
 
   private CompletableFuture<Optional<Report>> remind(Member peer, LogPosition entry) {
-    return inquirer.ask(
-        peer.address(), new Claim(Claim.NO_TERM, entry), replica.state().admitted());
+    return inquirer.ask(peer.address(), Claim.reminderOf(entry), replica.state().admitted());
   }
 
   private boolean isBeyondALeap(long term) {

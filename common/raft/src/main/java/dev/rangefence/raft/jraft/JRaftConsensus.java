@@ -142,13 +142,22 @@ public final class JRaftConsensus implements Consensus {
   }
 
   @Override
-  public synchronized CompletableFuture<Void> destroy(String name) {
+  public CompletableFuture<Void> destroy(String name) {
+    return closeAnd(name, () -> delete(name));
+  }
+
+  @Override
+  public CompletableFuture<Void> setAside(String name) {
+    return closeAnd(name, () -> moveAside(name));
+  }
+
+  private synchronized CompletableFuture<Void> closeAnd(String name, Runnable removal) {
     Names.check("group", name);
     stored.remove(name);
     Supervisor<?, ?> supervisor = open.remove(name);
     CompletableFuture<Void> gone =
         (supervisor == null ? folderFree(name) : supervisor.close())
-            .thenRunAsync(() -> delete(name), context.workers());
+            .thenRunAsync(removal, context.workers());
     destroying.put(name, gone);
     return gone;
   }
@@ -182,6 +191,14 @@ public final class JRaftConsensus implements Consensus {
         Folders.rename(folder.resolve(name), doomed);
         Folders.delete(doomed);
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void moveAside(String name) {
+    try {
+      SetAside.in(folder).take(name, folder.resolve(name));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

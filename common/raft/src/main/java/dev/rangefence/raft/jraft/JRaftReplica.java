@@ -1,5 +1,6 @@
 package dev.rangefence.raft.jraft;
 
+import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
@@ -104,6 +105,16 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   @Override
   public boolean isDisputed() {
     return run().filter(run -> run.admission.isDisputed()).isPresent();
+  }
+
+  @Override
+  public boolean hasMetNamesake() {
+    return run().filter(run -> run.admission.hasMetNamesake()).isPresent();
+  }
+
+  @Override
+  public CompletableFuture<Disposal> disposal(long retiredTerm) {
+    return supervisor.disposal(retiredTerm);
   }
 
   @Override

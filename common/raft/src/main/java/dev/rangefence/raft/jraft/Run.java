@@ -47,11 +47,12 @@ final class Run<C, R> {
   final Changes changes;
   final VoterProgress progress;
   final SlowLinks slowLinks;
+  final AcknowledgedFile acknowledged;
 
   private final Group<C, R> group;
   private final NodeContext context;
   private final VoteFile votes;
-  private final AcknowledgedFile acknowledged;
+
   private final SegmentLog log;
   private final LogAdapter logStorage;
   private final SnapshotAdapter snapshotStorage;
@@ -83,7 +84,7 @@ final class Run<C, R> {
     this.context = group.context();
     Path data = Folders.create(group.data());
     votes = new VoteFile(data.resolve("vote"), this::mayVoteFor, faults);
-    acknowledged = new AcknowledgedFile(data.resolve("acknowledged"), context.workers());
+    acknowledged = new AcknowledgedFile(data, context.workers());
     vitals = new Vitals(votes, context, faults);
     shelf = new Shelf(data.resolve("snapshots"), group.machine().fileCheck());
     long snapshotIndex = shelf.latest().map(Manifest::index).orElse(0L);
@@ -234,7 +235,12 @@ final class Run<C, R> {
         : Optional.empty();
   }
 
-  private LogPosition last() {
+  /** Whether the machine's files could be made again with every acknowledged entry. */
+  boolean logIsWhole() {
+    return forks.snapshotEnd().max(log.last()).reaches(acknowledged.position());
+  }
+
+  LogPosition last() {
     return replica.state().last();
   }
 
@@ -264,6 +270,7 @@ final class Run<C, R> {
       }
     }
     report();
+    acknowledged.storeIfDue();
     snapshots.tick();
     pacer.allowElections(mayStand());
     if (admission.mayFollow()) {

@@ -2,11 +2,11 @@ package dev.rangefence.raft.jraft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.DiskState;
-import dev.rangefence.raft.admission.Inquirer;
 import dev.rangefence.raft.admission.Roster;
 import dev.rangefence.raft.admission.RosterFile;
 import dev.rangefence.raft.disk.DamagedException;
@@ -31,9 +31,8 @@ import org.jspecify.annotations.Nullable;
  * again, which is all that a disk needs once it has room again.
  *
  * <p>Files that are damaged, keep failing, or leave no room for their successors are thrown away
- * and fetched anew (G9), but only after a majority has committed an entry without this replica. So
- * a fault that all replicas share never deletes anything, and neither does one that strikes while a
- * peer is down.
+ * and fetched anew (G9), but only with the proof that {@link Custody} asks for. So a fault that all
+ * replicas share never deletes anything, and neither does one that strikes while a peer is down.
  */
 final class Supervisor<C, R> {
   private static final Logger LOG = System.getLogger(Supervisor.class.getName());
@@ -55,6 +54,10 @@ final class Supervisor<C, R> {
   private volatile List<Member> hints = List.of();
   private volatile String whyDown = "starting";
   private volatile boolean damageReported;
+
+  /** Whether the last run's log reached all that it knew was acknowledged. */
+  private boolean logIsWhole;
+
   private long nextReportNanos = System.nanoTime();
 
   Supervisor(Group<C, R> group) {
@@ -103,6 +106,10 @@ final class Supervisor<C, R> {
   /** A run that is being stopped may still deliver outcomes, which this must cover. */
   LogPosition position() {
     return position.get();
+  }
+
+  CompletableFuture<Disposal> disposal(long retiredTerm) {
+    return new Custody(group, roster, run).disposal(retiredTerm);
   }
 
   String whyDown() {
@@ -162,7 +169,9 @@ final class Supervisor<C, R> {
         continue;
       }
       report(fault.get());
-      rebuilt = fault.get() instanceof ForkException && setAside(group.machineFolder());
+      rebuilt =
+          fault.get() instanceof ForkException
+              && dispose(group.machineFolder(), logIsWhole ? Disposal.DELETE : Disposal.SET_ASIDE);
       if (rebuilt) {
         continue;
       } else if (fault.get() instanceof ReplacedException replaced) {
@@ -215,6 +224,7 @@ final class Supervisor<C, R> {
     Optional<Throwable> fault = end.join();
     run = null;
     if (current != null) {
+      logIsWhole = current.logIsWhole();
       current.stop();
     }
     return fault;
@@ -259,9 +269,9 @@ final class Supervisor<C, R> {
   private boolean discardData() throws InterruptedException {
     Roster known = roster;
     for (int i = 0; known != null && i < INQUIRIES_PER_TRY && !pause(); i++) {
-      if (onPeerLoop(new Inquirer(known, context.peersOf(group.name()))::groupGoesOnAlone)
-          && onPeerLoop(() -> known.mark(DiskState.BEHIND))) {
-        return setAside(group.data());
+      Disposal disposal = disposal(0).join();
+      if (disposal != Disposal.KEEP && onPeerLoop(() -> known.mark(DiskState.BEHIND))) {
+        return dispose(group.data(), disposal);
       }
     }
     return false;
@@ -288,11 +298,15 @@ final class Supervisor<C, R> {
     }
   }
 
-  /** The next run deletes it. */
-  private boolean setAside(Path folder) {
+  /** The next run deletes what is discarded. */
+  private boolean dispose(Path folder, Disposal disposal) {
     try {
-      Folders.rename(folder, group.folder().resolve("discarded"));
-      LOG.log(Level.WARNING, "discarded {0}, {1}", folder, whyDown);
+      if (disposal == Disposal.DELETE) {
+        Folders.rename(folder, group.folder().resolve("discarded"));
+        LOG.log(Level.WARNING, "discarded {0}, {1}", folder, whyDown);
+      } else {
+        SetAside.beside(group.folder()).take(group.name(), folder);
+      }
       return true;
     } catch (IOException e) {
       LOG.log(Level.WARNING, "cannot discard " + folder, e);

@@ -2,6 +2,7 @@ package dev.rangefence.raft.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.Node;
 import dev.rangefence.raft.LogPosition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,17 +29,40 @@ final class TwoHistories extends HandPlayedGroup {
   private final RandomGenerator random = world.random();
   private final Map<Node, List<Integer>> writes = new HashMap<>();
   private int lastWrite;
+  private boolean keepsFirst;
 
   TwoHistories(long seed) {
     super(seed);
   }
 
   void play() {
+    begin();
+    Moment abandoned = random.nextInt(3) == 0 ? goBackWithMemory() : goBack();
+    goOn(random.nextInt(2));
+    returnTo(abandoned);
+  }
+
+  /** The snapshot is of running machines, so no leap lies between it and the writes that follow. */
+  void playWithALiveSnapshot() {
+    begin();
+    Moment snapshot = now();
+    goOn(0);
+    returnTo(snapshot);
+  }
+
+  /** Plants a bug: a replica keeps only the first position that it hears of after each leap. */
+  TwoHistories keepingFirstPositions() {
+    keepsFirst = true;
+    return this;
+  }
+
+  private void begin() {
     found(3);
     nodes.forEach(node -> writes.put(node, List.of()));
     assertThat(write()).isTrue();
-    Moment abandoned = random.nextInt(3) == 0 ? goBackWithMemory() : goBack();
-    goOn(random.nextInt(2));
+  }
+
+  private void returnTo(Moment abandoned) {
     int revocation = lastWrite;
 
     nodes.forEach(Node::kill);
@@ -163,7 +187,7 @@ final class TwoHistories extends HandPlayedGroup {
     }
     acknowledged = entry;
     stored.stream()
-        .filter(node -> Boot.isLeap(node.remembered.term(), entry.term()))
+        .filter(node -> !keepsFirst || Boot.isLeap(node.remembered.term(), entry.term()))
         .forEach(node -> node.remembered = entry);
     return true;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.mutation.Mutant;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -16,6 +17,17 @@ public class TwoHistoriesTest {
   @Test
   void everySeedKeepsTheLaterHistory() {
     assertThat(failureOf("seeds")).isEmpty();
+  }
+
+  @Test
+  void alsoIfTheSnapshotWasOfRunningMachines() {
+    assertThat(failures("live", TwoHistories::playWithALiveSnapshot)).isEmpty();
+  }
+
+  @Test
+  void withOnlyTheFirstPositionOfAnEraKeptSuchASnapshotHidesTheLoss() {
+    assertThat(failures("first", it -> it.keepingFirstPositions().playWithALiveSnapshot()))
+        .contains("what the keeper has");
   }
 
   @Test
@@ -36,10 +48,14 @@ public class TwoHistoriesTest {
   }
 
   public static String failureOf(String label) {
+    return failures(label, TwoHistories::play);
+  }
+
+  private static String failures(String label, Consumer<TwoHistories> story) {
     return LongStream.rangeClosed(1, SEEDS)
         .boxed()
         .flatMap(seed ->
-            Stream.ofNullable(catchThrowable(() -> new TwoHistories(seed).play()))
+            Stream.ofNullable(catchThrowable(() -> story.accept(new TwoHistories(seed))))
                 .map(failure -> "%s, %d: %s".formatted(label, seed, failure)))
         .collect(Collectors.joining("\n"));
   }

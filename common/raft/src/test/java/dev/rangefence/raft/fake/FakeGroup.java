@@ -39,7 +39,7 @@ public final class FakeGroup {
   @Nullable FakeReplica<?, ?> leader;
   long term;
 
-  private final String name;
+  final String name;
   private final List<Member> voters = new ArrayList<>();
   private final Map<String, FakeReplica<?, ?>> replicas = new TreeMap<>();
   private final Deque<Logged> uncommitted = new ArrayDeque<>();
@@ -129,6 +129,11 @@ public final class FakeGroup {
       voters.addAll(members);
     }
     raft.later(this::tick);
+  }
+
+  boolean has(LogPosition entry) {
+    return entry.index() == 0
+        || (entry.index() <= log.size() && log.get((int) entry.index() - 1).term() == entry.term());
   }
 
   Membership membership() {
@@ -239,7 +244,7 @@ public final class FakeGroup {
         > voters.size() - 1;
   }
 
-  private boolean leaderHasMajority() {
+  boolean leaderHasMajority() {
     List<String> live = liveVoters();
     return leader != null
         && leader.alive()

@@ -3,6 +3,7 @@ package dev.rangefence.raft.fake;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
@@ -10,6 +11,7 @@ import dev.rangefence.raft.Witnesses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +25,8 @@ final class FakeNode implements Consensus {
   final Set<String> stored = new TreeSet<>();
   private final Map<String, FakeReplica<?, ?>> open = new TreeMap<>();
   final Map<String, Witnesses> witnesses = new TreeMap<>();
+  final Map<String, LogPosition> acknowledged = new TreeMap<>();
+  final List<String> setAside = new ArrayList<>();
   Member self;
 
   FakeNode(FakeRaft raft, Member self) {
@@ -56,7 +60,7 @@ final class FakeNode implements Consensus {
       throw new IllegalStateException("group " + group + " is open already");
     }
     FakeReplica<C, R> replica =
-        new FakeReplica<>(raft.group(group), self, machine, loop, folder(group));
+        new FakeReplica<>(raft.group(group), this, machine, loop, folder(group));
     this.witnesses.put(group, witnesses);
     stored.add(group);
     open.put(group, replica);
@@ -71,12 +75,19 @@ final class FakeNode implements Consensus {
       replica.close();
     }
     stored.remove(group);
+    acknowledged.remove(group);
     try {
       Folders.delete(folder(group));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> setAside(String group) {
+    setAside.add(group);
+    return destroy(group);
   }
 
   @Override

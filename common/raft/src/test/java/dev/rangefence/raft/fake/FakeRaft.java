@@ -6,6 +6,7 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Witnesses;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -89,6 +90,11 @@ public final class FakeRaft {
   /** What {@code node} opened {@code group} with. No replica here ever needs to ask them. */
   public Witnesses witnessesOf(String node, String group) {
     return nodes.get(node).witnesses.get(group);
+  }
+
+  /** The groups whose files have been set aside, once for each time and node. */
+  public List<String> setAside() {
+    return nodes.values().stream().flatMap(node -> node.setAside.stream()).toList();
   }
 
   public FakeGroup group(String name) {

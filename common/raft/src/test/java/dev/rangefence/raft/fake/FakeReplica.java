@@ -2,6 +2,7 @@ package dev.rangefence.raft.fake;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LeaderLease;
@@ -41,6 +42,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   long committed;
 
   private final FakeGroup group;
+  private final FakeNode node;
   private final LeaderLease lease;
   private final StateMachine<C, R> machine;
   private final Path folder;
@@ -56,9 +58,10 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   private boolean opened;
   private boolean dead;
 
-  FakeReplica(FakeGroup group, Member self, StateMachine<C, R> machine, Loop loop, Path folder) {
+  FakeReplica(FakeGroup group, FakeNode node, StateMachine<C, R> machine, Loop loop, Path folder) {
     this.group = group;
-    this.self = self;
+    this.node = node;
+    this.self = node.self;
     this.machine = machine;
     this.loop = loop;
     this.folder = folder;
@@ -145,7 +148,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   @Override
   public void noteAcknowledged(LogPosition position) {
-    // The replicas here share one log.
+    node.acknowledged.merge(group.name, position, LogPosition::max);
   }
 
   @Override
@@ -157,6 +160,19 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   @Override
   public boolean isDisputed() {
     return false;
+  }
+
+  @Override
+  public boolean hasMetNamesake() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Disposal> disposal(long retiredTerm) {
+    LogPosition entry = node.acknowledged.getOrDefault(group.name, LogPosition.START);
+    boolean dropped = group.leaderHasMajority() && !membership().hasVoter(self.name());
+    boolean proven = entry.index() == 0 || ((dropped || retiredTerm != 0) && group.has(entry));
+    return CompletableFuture.completedFuture(proven ? Disposal.DELETE : Disposal.KEEP);
   }
 
   @Override

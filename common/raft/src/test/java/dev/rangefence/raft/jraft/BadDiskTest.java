@@ -170,7 +170,7 @@ class BadDiskTest {
           "a verdict",
           () ->
               copied.trouble() == null
-                  || String.valueOf(copied.trouble()).contains("empty the one"));
+                  || String.valueOf(copied.trouble()).contains("move that folder aside"));
       assertThat(copied.trouble()).isNull();
       group.write(5, 100);
       group.awaitAgreement();

@@ -2,6 +2,7 @@ package dev.rangefence.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.admission.Boot;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,113 @@ class RememberingReplicaTest {
       group.write(5, 10);
       group.awaitAgreement();
     }
+  }
+
+  @Test
+  void itRemembersWritesOfTheVeryTermThatTheSnapshotWasTakenIn(@TempDir Path root)
+      throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode keeper = goBackWithinATerm(group);
+
+      keeper.startOnTheSamePort();
+
+      awaitTrouble(group, group.others(keeper), "node-3 are from two");
+      assertThat(keeper.replica.disposal(0).join()).isEqualTo(Disposal.KEEP);
+    }
+  }
+
+  @Test
+  void itsDamagedFilesAreNotThrownAwayForAnotherHistorys(@TempDir Path root) throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode keeper = goBackWithinATerm(group);
+      Files.writeString(keeper.file("data/vote"), "no checksum fits this");
+
+      keeper.startOnTheSamePort();
+
+      awaitTrouble(group, group.others(keeper), "node-3 are from two");
+      assertThat(keeper.file("data/vote")).hasContent("no checksum fits this");
+    }
+  }
+
+  @Test
+  void itMayBeDeletedOnceItsGroupHasDroppedItOrRetiredInItsEra(@TempDir Path root)
+      throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      writeAndTell(group);
+      TestNode follower = group.others(group.leader()).getFirst();
+      long term = follower.replica.status().term();
+      assertThat(follower.replica.disposal(0).join()).isEqualTo(Disposal.KEEP);
+      assertThat(follower.replica.disposal(term + (1L << 30)).join()).isEqualTo(Disposal.KEEP);
+      assertThat(follower.replica.disposal(term + 1).join()).isEqualTo(Disposal.DELETE);
+
+      group.await("a removal", () -> group.leader().on(it -> it.remove(follower.name)).join());
+
+      group.await("proof", () -> follower.replica.disposal(0).join() == Disposal.DELETE);
+    }
+  }
+
+  @Test
+  void filesThatAreSetAsideStayButAreNotOpenedAgain(@TempDir Path root) throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      writeAndTell(group);
+      TestNode node = group.nodes.getLast();
+
+      node.consensus.setAside(TestNode.GROUP).join();
+      node.kill();
+      node.listen();
+
+      assertThat(node.consensus.storedGroups()).isEmpty();
+      assertThat(node.folder)
+          .isDirectoryRecursivelyContaining("glob:**/_set-aside/diary-*/data/acknowledged");
+      assertThat(SetAside.in(node.folder).note()).isPresent();
+    }
+  }
+
+  @Test
+  void itNoticesAnUnrelatedGroupOfItsName(@TempDir Path root) throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      writeAndTell(group);
+      Moment first = stop(group);
+      for (TestNode node : group.nodes) {
+        node.wipe();
+      }
+      group.witness.goBackTo(new Witnesses.Answer(LogPosition.START, 0));
+      start(group.nodes);
+      writeAndTell(group);
+      TestNode keeper = group.nodes.getLast();
+
+      keeper.rollBackTo(first.disks().getLast());
+      keeper.startOnTheSamePort();
+
+      group.await("the meeting", keeper.replica::hasMetNamesake);
+      assertThat(group.others(keeper)).noneMatch(it -> it.replica.hasMetNamesake());
+    }
+  }
+
+  /** Two disks are copied one at a time, so the group never leaps. The keeper is left down. */
+  private static TestNode goBackWithinATerm(TestGroup group) throws IOException {
+    TestNode keeper = group.nodes.getLast();
+    List<TestNode> returning = group.others(keeper);
+    writeAndTell(group);
+    Witnesses.Answer witness = group.witness.state();
+    List<Path> disks = new ArrayList<>();
+    for (TestNode node : returning) {
+      node.kill();
+      disks.add(node.backUp());
+      node.startOnTheSamePort();
+      writeAndTell(group);
+    }
+    group.nodes.forEach(TestNode::kill);
+    // With the ledgers as they are now, the copies are as if taken without any restart.
+    for (int i = 0; i < disks.size(); i++) {
+      Files.copy(
+          returning.get(i).file("ledger"),
+          disks.get(i).resolve(TestNode.GROUP).resolve("ledger"),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    goBack(group, new Moment(disks, witness), returning);
+    group.write(5, 10);
+    return keeper;
   }
 
   private static Split split(TestGroup group) throws IOException {
@@ -134,14 +243,14 @@ class RememberingReplicaTest {
           "the position to be stored",
           () -> {
             node.replica.noteAcknowledged(position);
-            return storedBy(node).term() == position.term();
+            return storedBy(node).reaches(position);
           });
     }
   }
 
   private static LogPosition storedBy(TestNode node) {
     try {
-      return new AcknowledgedFile(node.file("data/acknowledged"), Runnable::run).position();
+      return new AcknowledgedFile(node.file("data"), Runnable::run).position();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -42,7 +42,8 @@ public sealed interface PlacementMessage {
   record ReportAll() implements PlacementMessage {}
 
   /**
-   * The replicas that the reporting node must hold, and those that it must delete.
+   * The replicas that the reporting node must hold, and those that it is to delete once it has
+   * proof (G17). One whose group goes on is in both lists, so that it can find its peers.
    *
    * @param needed whether a peer is catching up, so that a majority would be slow without this node
    */
@@ -115,6 +116,26 @@ public sealed interface PlacementMessage {
   @Tag(17)
   record Reconciling(Reconciliation state) implements PlacementMessage {}
 
+  /** The {@link Duties} while a dispute is on record. The node is to answer for no key (G18). */
+  @Tag(43)
+  record DutiesInDispute(Duties duties, String description) implements PlacementMessage {}
+
+  /** A storage node repeats it while its replica is out between two histories (G9). */
+  @Tag(44)
+  record Objected(int group, @AtMost(1024) String why) implements PlacementMessage {}
+
+  /** Asks what is on record against the cluster's history, and is told {@link Disputed} (G18). */
+  @Tag(40)
+  record GetDispute() implements PlacementMessage {}
+
+  /** {@code evidence} is empty if there is no dispute. */
+  @Tag(41)
+  record Disputed(List<GroupMark> evidence, String description) implements PlacementMessage {}
+
+  /** An operator's word to go on despite this very evidence. */
+  @Tag(42)
+  record Disown(List<GroupMark> evidence) implements PlacementMessage {}
+
   /** Cache servers of release 0.3.2 send it, and it is ignored. */
   @Tag(18)
   record Remembered(List<Address> storageNodes) implements PlacementMessage {}
@@ -154,7 +175,10 @@ public sealed interface PlacementMessage {
   @Tag(24)
   record Witnessed(GroupMark mark) implements PlacementMessage {}
 
-  /** A storage leader waits for this mark to be committed, and is told {@link Witnessed}. */
+  /**
+   * A storage leader waits for this mark to be committed, and is told {@link Witnessed}. If it is a
+   * {@link Fate}, the answer has the fate that is on record.
+   */
   @Tag(25)
   record SaveMark(GroupMark mark) implements PlacementMessage {}
 }

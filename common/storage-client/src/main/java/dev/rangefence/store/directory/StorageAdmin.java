@@ -83,6 +83,17 @@ public final class StorageAdmin implements AutoCloseable {
         .thenApply(Reconciling::state);
   }
 
+  public CompletableFuture<PlacementMessage.Disputed> dispute() {
+    return ask(new PlacementMessage.GetDispute(), PlacementMessage.Disputed.class, true);
+  }
+
+  /**
+   * Has the cluster go on with its own history, unless more than {@code shown} speaks against it.
+   */
+  public CompletableFuture<Void> disown(PlacementMessage.Disputed shown) {
+    return ask(new PlacementMessage.Disown(shown.evidence()), Done.class, true).thenAccept(_ -> {});
+  }
+
   /** The recent writes to {@code position} that were refused, by any node that can be reached. */
   public CompletableFuture<List<RefusedWrite>> refusedWrites(long position) {
     return ask(new GetRefusals(position), Refusals.class, true).thenApply(Refusals::writes);

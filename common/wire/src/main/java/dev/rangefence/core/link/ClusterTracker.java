@@ -76,6 +76,7 @@ public final class ClusterTracker implements AutoCloseable {
   private boolean closed;
   private volatile @Nullable String trouble;
   private volatile boolean vacant;
+  private volatile boolean displaced;
 
   /** Starts to ask {@code seeds}, which are controllers or cache servers. From any thread. */
   public ClusterTracker(Network network, Loop loop, List<Address> seeds, Follower follower) {
@@ -98,6 +99,11 @@ public final class ClusterTracker implements AutoCloseable {
   /** Why this process cannot work with what is at its addresses, if so. For any thread. */
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble);
+  }
+
+  /** Whether most of its seeds lead to another cluster, which it has not joined. For any thread. */
+  public boolean isDisplaced() {
+    return displaced;
   }
 
   /** Says so if this process has no cluster because the nodes that answer have none. Any thread. */
@@ -176,6 +182,7 @@ public final class ClusterTracker implements AutoCloseable {
       report("the addresses " + seeds + " belong to different clusters: " + leading);
     } else if (ours != null && (affiliation.isFixed() || !succeeds(leading.get(0), ours, count))) {
       report(strangers(leading.get(0), ours));
+      displaced = 2 * most > Math.min(seeds.size(), SAMPLE);
     } else {
       report(null);
       LOG.log(
@@ -218,13 +225,15 @@ public final class ClusterTracker implements AutoCloseable {
   }
 
   private String strangers(ClusterId theirs, ClusterId ours) {
-    return "this process belongs to cluster %s, but its addresses lead to cluster %s. Correct them, or %s to join that one"
+    return "this process belongs to cluster %s, but its addresses lead to cluster %s. %s"
         .formatted(
             ours,
             theirs,
             affiliation.isFixed()
-                ? "restart it (a node must first wipe its data, so be sure that its keys can go)"
-                : "restart it");
+                ? "Its folder may have the only copy of its cluster's data, so keep it. Correct the"
+                    + " addresses, or see \"A cluster created by mistake\" in deployment.md. To"
+                    + " join the other cluster, restart this node on a new folder"
+                : "Correct them, or restart it to join that one");
   }
 
   private void report(@Nullable String problem) {
@@ -232,6 +241,7 @@ public final class ClusterTracker implements AutoCloseable {
       LOG.log(Level.WARNING, problem);
     }
     trouble = problem;
+    displaced = false;
   }
 
   /** One question to some addresses, which ends early once most of them agree on a first id. */

@@ -180,7 +180,7 @@ class ClusterTrackerTest {
     ClusterTracker tracker = track(NODES);
 
     assertThat(affiliation.id()).isEqualTo(ours);
-    assertThat(tracker.trouble()).get().asString().contains("wipe its data");
+    assertThat(tracker.trouble()).get().asString().contains("so keep it");
   }
 
   private ClusterTracker track(List<String> seeds) {

@@ -15,9 +15,9 @@ public enum Halt {
 
   /** Storage has another id, or none, or a group of it has two histories. */
   OTHER_STORAGE(
-      "storage is empty or another cluster's, or its disks are from two histories. If a storage"
-          + " node's health names two histories, choose one and leave the controllers alone."
-          + " Otherwise bring back the storage that these controllers ran on,"
+      "storage is empty or another cluster's, or its disks are from two histories. If a"
+          + " node's health names two histories or an older cluster, do as it says and leave the"
+          + " controllers alone. Otherwise bring back the storage that these controllers ran on,"
           + " or wipe the controllers' folders to start again with what is there"),
 
   /** As {@link #STATE_OLD}, but a voter that may have the newer state has yet to answer. */

@@ -15,6 +15,7 @@ import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -45,6 +46,8 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
 
   private volatile Supplier<WitnessState> witnessState = () -> WitnessState.NONE;
   private volatile UnaryOperator<ControllerLog> logExchange = _ -> ControllerLog.NONE;
+  private volatile @Nullable Boolean disputed;
+  private volatile boolean open;
   private long hearingSinceNanos;
 
   /** A new cluster is founded only on at least {@code initialNodes} empty nodes. */
@@ -84,6 +87,26 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
   @Override
   public boolean storageIsNew() {
     return witnessState.get().storageIsNew();
+  }
+
+  @Override
+  public boolean startsEmpty() {
+    return storageIsNew() && open;
+  }
+
+  @Override
+  public void noteOpen(boolean now) {
+    open = now;
+  }
+
+  @Override
+  public void noteDisputed(boolean now) {
+    disputed = now;
+  }
+
+  @Override
+  public Optional<Boolean> disputed() {
+    return Optional.ofNullable(disputed);
   }
 
   private synchronized void note(Peer node, NodeReport report) {

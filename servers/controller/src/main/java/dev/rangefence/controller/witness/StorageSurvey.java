@@ -7,6 +7,7 @@ import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,14 @@ public interface StorageSurvey {
    * @param ours the id in the controllers' state
    */
   CompletableFuture<Finding> survey(@Nullable ClusterId ours);
+
+  /** Whether storage is known to have two histories (G18). Empty while that cannot be said. */
+  default Optional<Boolean> disputed() {
+    return Optional.of(false);
+  }
+
+  /** Hears whether the cluster is open to applications (I9), before any node can have joined it. */
+  default void noteOpen(boolean open) {}
 
   /** For a database, which {@code store} must have been opened on. */
   static StorageSurvey of(ExternalStorage database, Store store, Loop loop) {

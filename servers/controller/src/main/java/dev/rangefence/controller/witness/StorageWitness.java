@@ -374,7 +374,8 @@ public final class StorageWitness {
   }
 
   private CompletableFuture<Void> examine(ClusterId ours, StorageSurvey.Finding found) {
-    boolean trusted = ours.equals(found.cluster()) && !disputed;
+    boolean onRecord = survey.disputed().orElse(state.witnessState().halt() == Halt.OTHER_STORAGE);
+    boolean trusted = ours.equals(found.cluster()) && !disputed && !onRecord;
     disputed = false;
     return trusted
         ? TokenSearch.run(store, state, vouched).thenComposeAsync(this::judge, leaderTerm::soon)

@@ -8,6 +8,7 @@ import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
@@ -24,6 +25,7 @@ import dev.rangefence.storage.tablet.TabletMachine;
 import dev.rangefence.storage.tablet.Tablets;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.backup.BackupMessage;
+import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.Holding;
@@ -31,6 +33,7 @@ import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport.LeaderReport;
 import dev.rangefence.store.directory.NodeReport.ReplicaReport;
 import dev.rangefence.store.directory.Order;
+import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.NodeName;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
@@ -278,10 +281,51 @@ public final class Group {
     }
   }
 
-  /** Closes the replica and deletes its data. */
-  public CompletableFuture<Void> destroy() {
+  /**
+   * What may become of the files of this replica, which placement no longer wants here (G17).
+   *
+   * @param ended whether the group is gone, so that no further proof can come
+   */
+  public CompletableFuture<Disposal> disposal(boolean ended) {
+    if (!ended) {
+      return replica().disposal(0);
+    }
+    return outside
+        .placement()
+        .exchange(new Fate(id, Fate.Kind.NONE))
+        .thenCompose(
+            fate -> fate.map(this::disposalAfter).orElseGet(() -> completedFuture(Disposal.KEEP)));
+  }
+
+  private CompletableFuture<Disposal> disposalAfter(Fate end) {
+    if (isGivenUp(end)) {
+      return completedFuture(Disposal.DELETE);
+    }
+    return replica()
+        .disposal(end.term())
+        .thenApply(it -> it == Disposal.KEEP ? Disposal.SET_ASIDE : it);
+  }
+
+  private static boolean isGivenUp(Fate end) {
+    return end.kind() == Fate.Kind.GIVEN_UP;
+  }
+
+  /** Closes the replica, and deletes its files or else sets them aside. */
+  public CompletableFuture<Void> dispose(Disposal disposal) {
     transfers.close();
-    return context.consensus().destroy(nameOf(id));
+    return disposal == Disposal.DELETE
+        ? context.consensus().destroy(nameOf(id))
+        : context.consensus().setAside(nameOf(id));
+  }
+
+  /** Tells placement what this replica has met of another history (G18). */
+  public void reportOtherHistories() {
+    if (isDisputed()) {
+      trouble().ifPresent(why -> outside.placement().tell(new PlacementMessage.Objected(id, why)));
+    }
+    if (replica().hasMetNamesake()) {
+      outside.placement().exchange(new Fate(id, Fate.Kind.RIVAL));
+    }
   }
 
   private CompletableFuture<Void> carryOut(Order order, Leading now) {

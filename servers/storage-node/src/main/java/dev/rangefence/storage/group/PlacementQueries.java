@@ -6,6 +6,10 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Witnesses;
+import dev.rangefence.raft.Witnesses.Answer;
+import dev.rangefence.raft.Witnesses.Occasion;
+import dev.rangefence.raft.Witnesses.Question;
+import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.PlacementMessage;
@@ -19,6 +23,7 @@ import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +69,20 @@ public final class PlacementQueries {
               case Failed failed when failed.kind() == Kind.REFUSED -> Saving.OUTDATED;
               case null, default -> Saving.UNANSWERED;
             });
+  }
+
+  /** Has {@code known} put on record, and yields the group's fate. Empty if no controller says. */
+  CompletableFuture<Optional<Fate>> exchange(Fate known) {
+    return completedFuture(known)
+        .thenComposeAsync(_ -> placement.call(new SaveMark(known.asMark()), TIMEOUT), loop)
+        .handle((reply, _) ->
+            reply instanceof Witnessed(GroupMark mark)
+                ? Optional.of(Fate.of(mark))
+                : Optional.empty());
+  }
+
+  void tell(PlacementMessage.Objected objection) {
+    loop.execute(() -> placement.call(objection, TIMEOUT));
   }
 
   /** The witnesses of one replica (G11). */

@@ -1,0 +1,45 @@
+package dev.rangefence.store.directory;
+
+import java.util.List;
+
+/**
+ * What placement has on record about a group, apart from its plan (G17, G18).
+ *
+ * <p>A fate is stored and sent as the {@link GroupMark} of the group's negated id, which
+ * controllers of release 0.4.0 keep without reading it. Like any mark it only rises: by its term,
+ * and then by its kind.
+ *
+ * @param term for a retired group, the term in which it was seen to be. Otherwise 0
+ */
+public record Fate(int group, Kind kind, long term) {
+  /** The order is part of the formats on the wire and on disk. */
+  public enum Kind {
+    NONE,
+    /** Somebody knew of the group, though the plan did not, and other groups had every position. */
+    STRANGER,
+    /** It had positions that another group had too, or two unrelated groups had its id. */
+    RIVAL,
+    /** An operator gave its data up. */
+    GIVEN_UP,
+    /** It gave all its tablets away. */
+    RETIRED
+  }
+
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
+  public Fate(int group, Kind kind) {
+    this(group, kind, 0);
+  }
+
+  public static boolean isOne(GroupMark mark) {
+    return mark.group() < 0 && mark.index() >= 0 && mark.index() < KINDS.size();
+  }
+
+  public static Fate of(GroupMark mark) {
+    return new Fate(-mark.group(), KINDS.get((int) mark.index()), mark.term());
+  }
+
+  public GroupMark asMark() {
+    return GroupMark.at(-group, term, KINDS.indexOf(kind));
+  }
+}

@@ -1,0 +1,18 @@
+# A cluster that was created by mistake goes on beside the data
+
+An independent test ran `create` while the volumes were missing, and then brought one back. Its 24 denials still read as absent 30 s later, and the node's health suggested wiping it.
+
+Every handshake turns a node of another cluster away, so the new cluster never learnt of the old one.
+
+A storage node with replicas now tells the controllers if most of their addresses lead to another cluster. One address is not enough, since a stranger may have taken it over.
+If plain `create` made that cluster, and the node's is older, placement records [a dispute](../no-deletion-without-proof.md). `rangefence disown` ends it, for that cluster and all before it.
+
+| How to know that `create` made the cluster | Verdict |
+|---|---|
+| A bit in the cluster's id | Existing ids have random bits there |
+| Infer it from the tokens and the ended groups | An upgrade could then stop a cluster that has run beside a forgotten node for months |
+| Placement notes it when it makes the first groups | Chosen. Clusters that earlier releases created are not covered |
+
+The cost: one forgotten node stops a cluster that was created anew on purpose. "Older" goes by the two founders' wall clocks, so a cluster founded under a clock that was set back beyond the old one's founding is not stopped.
+
+Test: `TwoHistoriesIT.aClusterCreatedByMistakeStopsAtAnOlderOnesDiskUntilThatIsDisowned`.

@@ -1,0 +1,60 @@
+package dev.rangefence.placement;
+
+import dev.rangefence.store.directory.Fate;
+import dev.rangefence.store.directory.GroupMark;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All that the plan has on record against its own history, and the words for an operator (G18). */
+record Dispute(List<Fate> groups, @Nullable Predecessor older) {
+  boolean isEmpty() {
+    return groups.isEmpty() && older == null;
+  }
+
+  /** Names this very dispute, so that an operator ends only what was shown. */
+  List<GroupMark> asMarks() {
+    return Stream.concat(
+            groups.stream().map(Fate::asMark), Stream.ofNullable(older).map(Predecessor::asMark))
+        .toList();
+  }
+
+  /**
+   * {@code witnesses} yields the nodes that are heard to know of a group, or of the predecessor.
+   */
+  Optional<String> describe(IntFunction<List<String>> witnesses) {
+    List<String> parts = new ArrayList<>();
+    if (older != null) {
+      parts.add(
+          "this cluster was created empty, but a storage node%s has the data of an older cluster, founded at %s. Keep that node's folder, and see \"A cluster created by mistake\" in deployment.md. To go on without its keys, run 'rangefence disown'"
+              .formatted(
+                  named(witnesses.apply(Predecessor.GROUP)),
+                  Instant.ofEpochMilli(older.foundedMillis())));
+    }
+    if (!groups.isEmpty()) {
+      parts.add(
+          "storage has two histories, as after machines went back to a snapshot: %s. Nothing was deleted. Choose one, as \"Two histories\" in deployment.md says"
+              .formatted(
+                  groups.stream()
+                      .map(it ->
+                          "group " + it.group() + named(witnesses.apply(it.group())) + fault(it))
+                      .collect(Collectors.joining("; "))));
+    }
+    return parts.isEmpty() ? Optional.empty() : Optional.of(String.join(". Also, ", parts));
+  }
+
+  private static String fault(Fate fate) {
+    return fate.kind() == Fate.Kind.STRANGER
+        ? " is unknown to the controllers"
+        : " has the keys or the id of another group";
+  }
+
+  private static String named(List<String> nodes) {
+    return nodes.isEmpty() ? "" : " (" + String.join(", ", nodes) + ")";
+  }
+}

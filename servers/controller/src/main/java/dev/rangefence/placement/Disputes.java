@@ -1,0 +1,261 @@
+package dev.rangefence.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.placement.NodeReports.Lead;
+import dev.rangefence.store.directory.Fate;
+import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.NodeMessage.GetHoldings;
+import dev.rangefence.store.directory.NodeMessage.Holdings;
+import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.TabletRoute;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for signs of another history than the plan's, for one term, and puts them on record (G18).
+ * The controllers halt for as long as one stands, even if its node falls silent again.
+ *
+ * <p>A plan may merely be out of date (G13). But then a group that it lacks has tablets which the
+ * others lack, or soon has a leader and is adopted. And within one history no two groups ever have
+ * a position at once (G7).
+ */
+final class Disputes {
+  /** Two groups' tablets that overlap. Reports are of different moments, so it may be a move. */
+  private record Overlap(TabletRoute stray, TabletRoute routed) {}
+
+  private record Objection(String why, long heardNanos) {}
+
+  /** A node repeats an objection each second. */
+  private static final long OBJECTION_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private final PlacementLeader leader;
+  private final Clock clock;
+  private final NodeReports reports;
+  private final Plan plan;
+
+  /** Groups that the plan lacks, each with a cache server that has had an answer from it. */
+  private final Map<Integer, String> usedByCaches = new TreeMap<>();
+
+  private final Set<Integer> seenByStorage = new TreeSet<>();
+  private final Map<Integer, Objection> objections = new TreeMap<>();
+  private @Nullable String predecessorsNode;
+  private boolean checking;
+
+  Disputes(PlacementLeader leader, Clock clock) {
+    this.clock = clock;
+    this.leader = leader;
+    this.reports = leader.reports;
+    this.plan = reports.plan;
+  }
+
+  /** Takes a witness's marks. */
+  void hear(Peer witness, List<GroupMark> marks) {
+    for (GroupMark mark : marks) {
+      if (mark.index() > 0 && !plan.knows(mark.group())) {
+        if (witness.role() == Role.CACHE) {
+          usedByCaches.put(mark.group(), witness.name());
+        } else if (witness.role() == Role.STORAGE) {
+          seenByStorage.add(mark.group());
+        }
+      }
+    }
+  }
+
+  void hear(String node, PlacementMessage.Objected objection) {
+    objections.put(
+        objection.group(), new Objection("on " + node + ", " + objection.why(), clock.nanos()));
+  }
+
+  /**
+   * Why storage is to answer for no key, if so. A group that a reminder has stopped (G9) keeps that
+   * objection itself, but the other groups went back in time with it.
+   */
+  Optional<String> reasonToStop() {
+    objections.values().removeIf(it -> clock.nanos() - it.heardNanos() > OBJECTION_NANOS);
+    return plan.dispute()
+        .describe(this::witnessesOf)
+        .or(() ->
+            objections.entrySet().stream()
+                .filter(it ->
+                    plan.groups.containsKey(it.getKey())
+                        && !reports.everyLead().containsKey(it.getKey()))
+                .map(it -> it.getValue().why())
+                .findFirst());
+  }
+
+  /** Commits {@code fate} unless the plan has as much, and yields what the plan then has. */
+  CompletableFuture<Fate> record(Fate fate) {
+    return raise(fate.asMark()).thenApply(_ -> plan.fateOf(fate.group()));
+  }
+
+  private CompletableFuture<Void> raise(GroupMark mark) {
+    return plan.marks.getOrDefault(mark.group(), GroupMark.none(mark.group())).reaches(mark)
+        ? completedFuture(null)
+        : leader.decide(Decision.Witnessed.of(mark));
+  }
+
+  /** Says that this cluster starts without any keys. */
+  void awaitPredecessor() {
+    raise(new Predecessor(Predecessor.Standing.AWAITED, 0).asMark());
+  }
+
+  /** Takes the word of a storage node that has the data of an older cluster. */
+  void hearPredecessor(String node, ClusterId cluster) {
+    if (plan.predecessor().standing() != Predecessor.Standing.IGNORED
+        && cluster.foundedMillis() >= plan.predecessor().foundedMillis()) {
+      predecessorsNode = node;
+      raise(new Predecessor(Predecessor.Standing.HEARD, cluster.foundedMillis()).asMark());
+    }
+  }
+
+  /** Goes on with the plan's history. The other's groups end, and so their files are set aside. */
+  CompletableFuture<Void> disown(Dispute dispute) {
+    if (dispute.groups().stream().anyMatch(it -> plan.groups.containsKey(it.group()))) {
+      return CompletableFuture.failedFuture(
+          new StorageAdminException(
+              StorageAdminException.Kind.REFUSED,
+              "the controllers cannot tell the two histories' groups apart, so nothing was changed."
+                  + " Relabel the disks that you keep, as \"Two histories\" in deployment.md"
+                  + " says"));
+    }
+    List<CompletableFuture<Void>> steps = new ArrayList<>();
+    dispute.groups().forEach(it -> steps.add(leader.decide(new Decision.EndGroup(it.group()))));
+    if (dispute.older() != null) {
+      steps.add(
+          raise(
+              new Predecessor(Predecessor.Standing.DISOWNED, dispute.older().foundedMillis())
+                  .asMark()));
+    }
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Looks at the reports, and returns the groups that must be left alone until more is known. */
+  Set<Integer> review() {
+    strangers().forEach(id -> record(new Fate(id, Fate.Kind.STRANGER)));
+    endBygoneGroups();
+    List<Overlap> overlaps = overlaps();
+    overlaps.stream()
+        .filter(it -> plan.fateOf(it.stray().group()).kind() != Fate.Kind.RIVAL)
+        .findFirst()
+        .ifPresent(this::check);
+    return overlaps.stream()
+        .flatMap(it -> Stream.of(it.stray().group(), it.routed().group()))
+        .collect(Collectors.toSet());
+  }
+
+  /** The nodes that are heard to know of the group. */
+  List<String> witnessesOf(int group) {
+    return Stream.concat(
+            reports.holders().getOrDefault(group, List.of()).stream(),
+            Stream.ofNullable(
+                group == Predecessor.GROUP ? predecessorsNode : usedByCaches.get(group)))
+        .toList();
+  }
+
+  /**
+   * An old plan lacks the groups that have come and gone since, and storage will forget them too.
+   */
+  private void endBygoneGroups() {
+    seenByStorage.removeIf(plan::knows);
+    for (int id : seenByStorage) {
+      if (usedByCaches.containsKey(id)
+          && plan.dispute().isEmpty()
+          && reports.hasHeardForARound()
+          && reports.holders().keySet().stream().allMatch(plan::knows)
+          && reports.isAtRest()) {
+        leader.decide(new Decision.EndGroup(id));
+      }
+    }
+  }
+
+  private Set<Integer> strangers() {
+    Set<Integer> found = new TreeSet<>();
+    if (reports.hasHeardForARound()) {
+      // A storage node that saw the group has not gone back since, and would show any other
+      // history.
+      found.addAll(usedByCaches.keySet());
+      found.removeAll(seenByStorage);
+    }
+    reports
+        .holders()
+        .forEach((id, nodes) -> {
+          if (!plan.knows(id) && nodes.stream().anyMatch(node -> reports.hasTakenPart(node, id))) {
+            found.add(id);
+          }
+        });
+    found.removeIf(this::isAccountedFor);
+    return found.isEmpty() || reports.hasEveryPosition() ? found : Set.of();
+  }
+
+  /** A group with a leader says what it has, and is then adopted or found to overlap. */
+  private boolean isAccountedFor(int group) {
+    return plan.knows(group) || reports.everyLead().containsKey(group);
+  }
+
+  private List<Overlap> overlaps() {
+    Map<Integer, Lead> leads = reports.everyLead();
+    leads.keySet().removeIf(plan.ended::contains);
+    List<Overlap> found = new ArrayList<>();
+    leads.forEach((id, lead) -> {
+      for (TabletRoute stray : lead.tablets().strays(id, plan.directory)) {
+        plan.directory.routes(stray.bounds()).stream()
+            .filter(known -> known.group() != id)
+            .flatMap(known -> Stream.ofNullable(leads.get(known.group())))
+            .flatMap(other -> other.tablets().routes().stream())
+            .filter(routed -> overlap(stray, routed))
+            .findFirst()
+            .ifPresent(routed -> found.add(new Overlap(stray, routed)));
+      }
+    });
+    return found;
+  }
+
+  private static boolean overlap(TabletRoute one, TabletRoute other) {
+    return one.bounds().overlaps(other.bounds());
+  }
+
+  /** A tablet that leaves never returns at its old generation, so both were held at one instant. */
+  private void check(Overlap overlap) {
+    if (checking) {
+      return;
+    }
+    checking = true;
+    isHeld(overlap.stray())
+        .thenCompose(held -> held ? isHeld(overlap.routed()) : completedFuture(false))
+        .thenCompose(held -> held ? isHeld(overlap.stray()) : completedFuture(false))
+        .exceptionally(_ -> false)
+        .thenAccept(both -> {
+          checking = false;
+          if (both) {
+            record(new Fate(overlap.stray().group(), Fate.Kind.RIVAL));
+          }
+        });
+  }
+
+  private CompletableFuture<Boolean> isHeld(TabletRoute tablet) {
+    Lead lead = reports.everyLead().get(tablet.group());
+    return lead == null
+        ? completedFuture(false)
+        : leader
+            .ask(lead.node(), new GetHoldings(tablet.group()), Holdings.class)
+            .thenApply(held ->
+                held.tablets().stream()
+                    .anyMatch(it -> it.route().equals(tablet) && it.phase().isOwned()));
+  }
+}

@@ -1,0 +1,256 @@
+package dev.rangefence.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.directory.PlacementCaller;
+import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * G17 and G18: the controllers and three storage nodes go back to a snapshot, and nodes that joined
+ * after it keep their disks.
+ */
+final class RollbackStoriesTest {
+  private static final List<String> OLD = List.of("storage-1", "storage-2", "storage-3");
+  private static final List<String> NEW = List.of("storage-4", "storage-5", "storage-6");
+  private static final List<Key> KEYS =
+      IntStream.range(0, 60).mapToObj(i -> Key.of("key-" + i)).toList();
+
+  @TempDir Path folder;
+
+  private final Map<String, Long> snapshot = new TreeMap<>();
+  private final Map<String, List<String>> held = new TreeMap<>();
+  private SimStorage storage;
+  private Token token;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+  void anyOfTheNewerNodesStopTheClusterAndKeepTheirFiles(int subset) {
+    bringBack(subset);
+  }
+
+  void bringBack(int subset) {
+    List<String> returning =
+        IntStream.range(0, 3).filter(i -> ((subset >> i) & 1) == 1).mapToObj(NEW::get).toList();
+    grow(subset);
+    goBack();
+    assertThat(storage.disputed).as("while nobody who knows is heard").isFalse();
+
+    start(returning);
+
+    assertThat(storage.disputed).as("the dispute").isTrue();
+    assertThatThrownBy(() -> storage.read(KEYS.getFirst()))
+        .hasRootCauseInstanceOf(StoreUnavailable.class);
+    returning.forEach(this::assertKeptItsFiles);
+  }
+
+  @Test
+  void alsoIfTheyStartFirstAndTheirGroupsAreAdopted() {
+    startTheNewerNodesFirst();
+  }
+
+  void startTheNewerNodesFirst() {
+    grow(8);
+    putDisksBack();
+    storage.restartCache();
+
+    start(NEW);
+    start(OLD);
+
+    assertThat(storage.disputed).as("the dispute").isTrue();
+    assertThatThrownBy(this::disown).hasMessageContaining("Relabel");
+  }
+
+  @Test
+  void alsoAfterARecoveryThatDidNotHearThem() {
+    grow(9);
+    snapshot.put("placement", 0L);
+    storage.storageIsNew = false;
+    goBack();
+    storage.settle();
+
+    start(NEW);
+
+    assertThat(storage.disputed).isTrue();
+    NEW.forEach(this::assertKeptItsFiles);
+  }
+
+  @Test
+  void soDoesACacheServerThatUsedTheirGroups() {
+    grow(10);
+    putDisksBack();
+
+    start(OLD);
+
+    assertThat(storage.world.await(storage.admin.dispute()).description()).contains("(cache-1)");
+  }
+
+  @Test
+  void theDisputeOutlastsTheNodeAndTheControllersUntilAnOperatorEndsIt() {
+    grow(11);
+    goBack();
+    start(List.of("storage-4"));
+    storage.crash("storage-4");
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    start(SimStorage.CONTROLLERS);
+    assertThat(storage.disputed).isTrue();
+
+    disown();
+    start(List.of("storage-4"));
+
+    assertThat(storage.read(KEYS.getFirst()).version()).isEqualTo(Version.of(token, 1));
+    assertThat(storage.disputed).isFalse();
+    assertThat(storage.raft.setAside()).containsExactlyInAnyOrderElementsOf(held.get("storage-4"));
+  }
+
+  @Test
+  void aGroupThatTheOtherHistoryGaveUpIsSetAsideAndNotDeleted() {
+    returnLate();
+  }
+
+  void returnLate() {
+    returnAfterTheirGroupsWereGivenUp();
+
+    assertThat(storage.raft.setAside())
+        .as("the files set aside")
+        .containsAll(held.get("storage-4"));
+  }
+
+  @Test
+  @ExpectedToFail("its files look like those of a group that an old plan ended too late")
+  void suchAGroupStopsTheClusterToo() {
+    returnAfterTheirGroupsWereGivenUp();
+
+    assertThat(storage.disputed).isTrue();
+  }
+
+  @Test
+  void oneGroupThatAReminderHasStoppedStopsTheOthersUntilItsObjectionEnds() {
+    grow(14);
+    Key elsewhere =
+        KEYS.stream().filter(key -> storage.tabletOf(key).group() > 3).findFirst().orElseThrow();
+    OLD.forEach(storage.raft::isolate);
+    storage.world.runFor(Duration.ofSeconds(3));
+    assertThat(storage.read(elsewhere).version()).isEqualTo(Version.of(token, 2));
+    SimProcess node = storage.processes.get("storage-1");
+    PlacementCaller caller =
+        new PlacementCaller(
+            node, node.loop(), SimStorage.CONTROLLERS.stream().map(SimWorld::addressOf).toList());
+    Duration pause = Duration.ofMillis(500);
+
+    Timer objection =
+        node.loop()
+            .every(
+                pause, () -> caller.call(new PlacementMessage.Objected(1, "two histories"), pause));
+    storage.world.runFor(Duration.ofSeconds(3));
+
+    assertThatThrownBy(() -> storage.read(elsewhere))
+        .hasRootCauseInstanceOf(StoreUnavailable.class);
+    objection.cancel();
+    start(List.of());
+    assertThat(storage.read(elsewhere).version()).isEqualTo(Version.of(token, 2));
+  }
+
+  @Test
+  void drainsAndANodeThatWasGoneLeaveNoFilesBehind() {
+    grow(13);
+    storage.crash("storage-6");
+    storage.world.await(storage.admin.drain("storage-1"));
+    storage.world.runFor(SimStorage.GONE_AFTER.plusSeconds(5));
+    storage.settle();
+
+    start(List.of("storage-6"));
+
+    int groups = storage.settle().groups().size();
+    start(List.of());
+    assertThat(
+            Stream.concat(OLD.stream(), NEW.stream())
+                .flatMap(it -> storage.disks.get(it).storedGroups().stream()))
+        .hasSize(3 * groups);
+    assertThat(storage.raft.setAside()).isEmpty();
+    assertThat(storage.disputed).isFalse();
+  }
+
+  /** The snapshot has the new groups, but is from before they got any tablet. */
+  private void returnAfterTheirGroupsWereGivenUp() {
+    begin(12);
+    NEW.forEach(storage::start);
+    while (storage.overview().groups().size() < 6) {
+      storage.world.runFor(Duration.ofMillis(10));
+    }
+    snapshot.put("placement", storage.raft.group("placement").end().index());
+    fillTheNewGroups();
+    goBack();
+    storage.world.runFor(SimStorage.GONE_AFTER);
+    start(NEW);
+  }
+
+  private void grow(long seed) {
+    begin(seed);
+    NEW.forEach(storage::start);
+    fillTheNewGroups();
+  }
+
+  private void begin(long seed) {
+    storage = new SimStorage(seed, folder).up();
+    token = storage.own();
+    write(1);
+    for (String group : List.of("placement", "group-1", "group-2", "group-3")) {
+      snapshot.put(group, storage.raft.group(group).end().index());
+    }
+  }
+
+  private void fillTheNewGroups() {
+    storage.settle();
+    write(2);
+    NEW.forEach(node -> held.put(node, storage.disks.get(node).storedGroups()));
+  }
+
+  private void write(int sequence) {
+    KEYS.forEach(key -> storage.write(key, Version.of(token, sequence), key.bytes()));
+  }
+
+  private void goBack() {
+    storage.restartCache();
+    putDisksBack();
+    start(OLD);
+  }
+
+  private void putDisksBack() {
+    Stream.of(SimStorage.CONTROLLERS, OLD, NEW).flatMap(List::stream).forEach(storage::crash);
+    snapshot.forEach((group, entries) -> storage.raft.group(group).rollBack(entries));
+    SimStorage.CONTROLLERS.forEach(storage::start);
+  }
+
+  private void start(List<String> nodes) {
+    nodes.forEach(storage::start);
+    storage.world.runFor(Duration.ofSeconds(10));
+  }
+
+  private void disown() {
+    storage.world.await(storage.admin.dispute().thenCompose(storage.admin::disown));
+  }
+
+  private void assertKeptItsFiles(String node) {
+    assertThat(storage.disks.get(node).storedGroups()).isNotEmpty().containsAll(held.get(node));
+  }
+}
