@@ -40,6 +40,7 @@ final class Changes {
   private final Supplier<Optional<String>> followed;
   private @Nullable Member learner;
   private boolean dismissed;
+  private @Nullable String successor;
   private volatile List<String> voterNames = List.of();
   private volatile Membership membership = new Membership(List.of(), List.of());
 
@@ -106,6 +107,10 @@ final class Changes {
           learner = null;
           dismissed = false;
           refresh();
+          if (successor != null) {
+            transfer(successor);
+            successor = null;
+          }
         });
   }
 
@@ -126,7 +131,20 @@ final class Changes {
             .filter(ReplicaState::admitted)
             .count();
     if (!fit.isEmpty() && 2 * admitted > voterNames.size()) {
-      transfer(fit.getFirst());
+      makeWayFor(fit.getFirst());
+    }
+  }
+
+  /**
+   * JRaft transfers no lead while it waits for a learner, which may take hours. So that is
+   * dismissed first, and the next leader goes on with its copy.
+   */
+  void makeWayFor(String voter) {
+    if (learner == null) {
+      transfer(voter);
+    } else {
+      dismissed = true;
+      successor = voter;
     }
   }
 

@@ -65,7 +65,7 @@ final class FullDisks {
     majorityHasRoom = full == 0 || 2 * (1 + peers.size() - full) > voters.size();
     peersHaveRoom = 2 * (peers.size() - full) > voters.size();
     if (leading && disk.low() && peersHaveRoom && !successors.isEmpty()) {
-      changes.transfer(successors.getFirst());
+      changes.makeWayFor(successors.getFirst());
     } else if (leading) {
       allowSnapshots(disk.tight() || full > 0 ? NUDGE_PAUSE_NANOS : ROOMY_NUDGE_PAUSE_NANOS);
     }

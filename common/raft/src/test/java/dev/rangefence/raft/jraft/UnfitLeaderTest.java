@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -57,6 +59,35 @@ class UnfitLeaderTest {
         end.complete(null);
       }
       group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void oneThatCannotBeDialledHandsOverInTheMiddleOfACopy() throws IOException {
+    handsOverDuringACopy(unfit -> unfit.firewalled = true);
+  }
+
+  @Test
+  void soDoesOneWhoseDiskIsFull() throws IOException {
+    handsOverDuringACopy(unfit -> unfit.freeBytes = 0);
+  }
+
+  /** The newcomer has no room, so its copy lasts until the test gives it some. */
+  private void handsOverDuringACopy(Consumer<TestNode> fault) throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.write(300, 2000);
+      TestNode newcomer = group.newNode();
+      newcomer.freeBytes = 0;
+      newcomer.open(List.of());
+      TestNode unfit = group.leader();
+      unfit.on(it -> it.add(newcomer.member));
+      group.await("it to follow", () -> newcomer.replica.leader().isPresent());
+
+      fault.accept(unfit);
+
+      awaitSuccessorOf(unfit, group);
+      newcomer.freeBytes = Long.MAX_VALUE;
+      group.await("its vote", () -> group.leader().on(it -> it.add(newcomer.member)).join());
     }
   }
 
