@@ -2,10 +2,6 @@
 image: rangefence:0.4.1
 imagePullSecrets: []
 
-# Give `--set create=true` to the first `helm install`. Never keep it in a file: nodes that have
-# lost their disks look like new ones, and a cluster created on them says that every key is absent.
-create: false
-
 # With an address, the data lives in PostgreSQL, and there are no storage nodes.
 # The Secret RELEASE-postgres has `password`, and other files, which appear in /etc/postgres.
 postgres:

@@ -53,7 +53,7 @@ class Namespace:
 
     def complete(self, job: Manifest) -> None:
         for failures in range(job["spec"]["backoffLimit"] + 1):
-            pod = self.start(job["spec"]["template"], job["metadata"]["name"], "a")
+            pod = self.start(job["spec"]["template"], job["metadata"]["generateName"] + "job", "a")
             if pod.process.wait() == 0:
                 return
             time.sleep(min(360, 10 << failures))

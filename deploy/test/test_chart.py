@@ -14,24 +14,24 @@ from pod import Manifest
 ROOT = Path(__file__).parents[2]
 
 
-def render(*flags: str, **values: object) -> list[Manifest]:
-    command = [
-        "helm",
-        "template",
-        "shop",
-        ROOT / "deploy/chart",
-        "-n",
-        NAMESPACE,
-        "-f",
-        "-",
-        *flags,
-    ]
+def helm(verb: str, *flags: str, **values: object) -> str:
+    command = ["helm", verb, "shop", ROOT / "deploy/chart", "-n", NAMESPACE, "-f", "-", *flags]
     done = subprocess.run(
         command, input=json.dumps(values), text=True, capture_output=True, check=False
     )
     if done.returncode:
         raise ValueError(done.stderr)
-    return [manifest for manifest in yaml.safe_load_all(done.stdout) if manifest]
+    return done.stdout
+
+
+def render(*flags: str, **values: object) -> list[Manifest]:
+    return [it for it in yaml.safe_load_all(helm("template", *flags, **values)) if it]
+
+
+def render_with_its_job(**values: object) -> list[Manifest]:
+    """The release, and the job in its notes, which an operator starts once."""
+    release = json.loads(helm("install", "--dry-run=client", "--output=json", **values))
+    return [*render(**values), yaml.safe_load(release["info"]["notes"])]
 
 
 def of_kind(kind: str, manifests: list[Manifest]) -> dict[str, Manifest]:
@@ -62,11 +62,13 @@ def under_load(namespace: Namespace) -> Iterator[None]:
 
 
 def images_of_nodes(namespace: Namespace) -> set[str]:
-    return {pod.container["image"] for name, pod in namespace.pods.items() if name != "shop-create"}
+    return {
+        pod.container["image"] for name, pod in namespace.pods.items() if "-create-" not in name
+    }
 
 
 def install_and_roll(namespace: Namespace, **values: object) -> None:
-    namespace.apply(render(image="new", create=True, **values))
+    namespace.apply(render_with_its_job(image="new", **values))
     with under_load(namespace):
         namespace.apply(render("--is-upgrade", image="rebuilt", create=True, **values))
     assert images_of_nodes(namespace) == {"rebuilt"}
@@ -82,7 +84,7 @@ def test_roll_on_postgres(namespace: Namespace, database: str) -> None:
 
 def test_upgrade(namespace: Namespace) -> None:
     values: dict[str, object] = {"image": "old"}
-    namespace.apply(render(create=True, **values))
+    namespace.apply(render_with_its_job(**values))
     with under_load(namespace):
         for role in "controller", "storage", "cache", "gateway":
             values[role] = {"image": "new"}
@@ -91,10 +93,18 @@ def test_upgrade(namespace: Namespace) -> None:
 
 
 class TestRendering:
-    def test_only_an_install_that_asks_for_it_creates_a_cluster(self) -> None:
-        assert of_kind("Job", render(create=True))
+    def test_no_revision_holds_a_job_that_a_rollback_or_a_sync_could_run(self) -> None:
         assert not of_kind("Job", render())
         assert not of_kind("Job", render("--is-upgrade", create=True))
+        with pytest.raises(ValueError, match="the chart creates no cluster"):
+            render(create=True)
+
+    @pytest.mark.xfail(strict=True, reason="Kubernetes rolls such a set whatever other pod is down")
+    def test_an_upgrade_takes_no_second_node_with_a_disk_away(self) -> None:
+        sets = of_kind("StatefulSet", render())
+        for spec in sets["shop-controller"], sets["shop-storage"]:
+            rolls = spec.get("updateStrategy", {}).get("type") != "OnDelete"
+            assert not (rolls and spec.get("podManagementPolicy") == "Parallel")
 
     def test_each_set_loses_one_pod_at_most_to_a_drain(self) -> None:
         manifests = render()

@@ -1,6 +1,9 @@
 {{- if contains "password=" .Values.postgres.url }}
 {{- fail "put the database's password in its Secret, not in postgres.url" }}
 {{- end }}
+{{- if and .Values.create .Release.IsInstall }}
+{{- fail "the chart creates no cluster: install without `create`, and then follow its notes" }}
+{{- end }}
 {{- $database := .Values.postgres.url }}
 {{- range $role := list "controller" "storage" "cache" "gateway" }}
 {{- if not (and $database (eq $role "storage")) }}
