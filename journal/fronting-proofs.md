@@ -40,10 +40,13 @@ So there is one sealed secret. While it is not sealed, writers take the intent o
 ## The migration
 
 `front setup` reads the definitions of either format, drops both schemas, and makes everything again in one transaction, as the fronting role where that owns it. It waits out the old leases under its locks.
+Its first version could deadlock with a writer of two fronted tables, and would hand the schema to any role that was named. It now lets its locks go every 200 ms, and refuses a new role that does not own the tables.
 Two steps, one for each owner, would have added a half-migrated state. The one step also mends whatever administration has left, and serves later formats.
 
 Until it has run, newer servers read through the old functions and keep nothing. They close the old generation once no old server relays, or each writer with a short timeout would fail for good.
 The format is now told by an object's name, since a dump can leave comments out. Release 0.4.0 finds its comment missing, and refuses the new schemas.
+
+We upgraded two real cache servers from 0.4.0 under one writer, once with setup after both and once between them. None of about 3,800 answers was stale, and no commit failed. The slowest took 3.8 s. In the second run 146 reads failed, all but two before the last old server had gone.
 
 ## The model
 

@@ -103,11 +103,15 @@ begin
 end $$;
 
 -- Fronts again what the schema that this one replaces had fronted.
-create function adopt(definitions json[]) returns void language plpgsql set search_path from current as $$
+create function adopt(definitions json[], changes_hands boolean) returns void
+language plpgsql set search_path from current as $$
 declare
   f fronted;
 begin
   for f in select r.* from unnest(definitions) d, json_populate_record(null::fronted, d) r loop
+    if changes_hands and not is_owned(f) then
+      raise '% does not own % and its partitions', current_user, table_of(f);
+    end if;
     perform suspend(), save(f), define_trigger(f), define_reader(f);
     if unfitness(f) is not null then
       raise warning 'sql/% is not served from memory: %', f.name, unfitness(f);

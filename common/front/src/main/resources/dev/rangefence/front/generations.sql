@@ -29,9 +29,9 @@ create function closed() returns bigint language sql volatile
 -- With spare_open, it returns false at once if it finds a generation open.
 --
 -- It waits in naps, so that a step of the wall clock shortens only one. The state counts them, so those
--- of a caller that is cancelled are not lost.
+-- of a caller that is cancelled are not lost. It sends no message, so no client can stall it under the lock.
 create function close_generation(spare_open boolean default false) returns boolean
-language plpgsql set lock_timeout = 0 set exit_on_error = off as $$
+language plpgsql set lock_timeout = 0 set exit_on_error = off set client_min_messages = error as $$
 declare
   naps constant int := 46;
   first_opening text;

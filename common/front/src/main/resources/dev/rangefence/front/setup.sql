@@ -7,10 +7,12 @@ declare
   former name;
   guardian name;
   definitions json[] := '{}';
-  target regclass;
+  tables text;
+  changes_hands boolean;
 begin
 set local search_path = pg_catalog, pg_temp;
 set local client_min_messages = warning;
+set local exit_on_error = off;
 set local lock_timeout = '5s';
 
 select min(rolname::text) filter (where nspname = 'rangefence_front'),
@@ -27,6 +29,8 @@ elsif guardian is not null and (guardian, former) is distinct from (fronting, fr
   raise 'a schema of Rangefence belongs to a lesser role: drop rangefence_guard and rangefence_front, with CASCADE';
 end if;
 
+changes_hands := exists (select from pg_namespace
+  where nspname = 'rangefence_front' and pg_get_userbyid(nspowner) <> fronting);
 drop event trigger if exists rangefence_before_ddl, rangefence_after_ddl;
 
 case (%s)
@@ -50,17 +54,27 @@ else
   raise 'the schema rangefence_front was not made by this release or an earlier one';
 end case;
 
-for target in select to_regclass(format('%%I.%%I', d ->> 'schema_name', d ->> 'table_name')) from unnest(definitions) d loop
-  -- The parent first, as queries do. The order of DROP deadlocks with them.
-  if target is not null then execute format('lock table %%s', target); end if;
+-- Each parent first, as queries do: the order of DROP deadlocks with them. And it lets go well within the
+-- usual deadlock_timeout, so that no writer of two tables is chosen to fail.
+select string_agg(to_regclass(format('%%I.%%I', d ->> 'schema_name', d ->> 'table_name'))::text, ', ' order by d ->> 'name')
+  into tables from unnest(definitions) d;
+for attempt in 1 .. 25 loop
+  begin
+    set local lock_timeout = '200ms';
+    if tables is not null then execute 'lock table ' || tables; end if;
+    exit;
+  exception when lock_not_available then
+    if attempt = 25 then raise; end if;
+  end;
 end loop;
+set local lock_timeout = '5s';
 drop schema if exists rangefence_front, rangefence_guard cascade;
 
 execute format('create schema rangefence_front authorization %%I', fronting);
 perform set_config('role', fronting, true);
 execute $schema$
 %s$schema$;
-perform rangefence_front.adopt(definitions);
+perform rangefence_front.adopt(definitions, changes_hands);
 perform set_config('role', admin, true);
 
 create schema rangefence_guard;

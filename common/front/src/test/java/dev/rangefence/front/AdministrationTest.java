@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.postgres.LocalPostgres;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -20,6 +22,31 @@ final class AdministrationTest extends Stage {
     heir.resume("acl");
     heir.remove("acl");
     assertThat(owner.text("select 1 from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
+  }
+
+  @Test
+  void setupHandsOverOnlyToTheOwnerOfTheTables() throws Exception {
+    assertThatThrownBy(() -> superuser.run(Schemas.guardFor("writer")))
+        .hasMessageContaining("writer does not own public.grants");
+    assertThat(standing().kept()).containsExactly("acl");
+
+    superuser.run("alter table grants owner to writer");
+    superuser.run(Schemas.guardFor("writer"));
+    keep(new FrontAdmin(url("writer"))).remove("acl");
+  }
+
+  @Test
+  void setupGivesWayToAWriterOfTwoTables() throws Exception {
+    owner.run("create table later(id int)");
+    admin.add("later", "later", List.of("id"), List.of());
+    owner.run("begin; insert into later values (1)");
+    CompletableFuture<Void> setup =
+        begin(login("rangefence"), "set deadlock_timeout = '1h'; " + Schemas.guardFor("owner"));
+    await("exists (select from pg_locks where not granted and relation = 'later'::regclass)");
+
+    owner.run(REVOKE + "; commit");
+    setup.join();
+    assertThat(read("acl/1")).contains("none");
   }
 
   @Test
