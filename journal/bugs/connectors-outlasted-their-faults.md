@@ -1,6 +1,6 @@
 # The Python and Node clients failed for longer than their faults
 
-An independent test found all four.
+Independent tests found all of these.
 
 ## Node kept a silent connection
 
@@ -12,6 +12,11 @@ A silent handshake is ended too, since `connectTimeout` covers only the dial. A 
 A pool's new connection that is silent in its first handshake never reaches us, and keeps its place in the pool.
 
 Test: `links.test.ts`, which stalls a link at each byte.
+
+## Node never logged in again
+
+After `user rotate --finish` the gateway logs out the connections of the old secret, and leaves them open. node-redis logs in only when it dials, so every call got `NOAUTH` for good.
+The client now treats `NOAUTH` as it does silence. Python already dropped such a connection. Test: `links.test.ts`.
 
 ## Node exited at a snapshot's rerun
 

@@ -41,8 +41,8 @@ export function exchange(redis: Redis, words: Key[], timeout: number): Promise<R
         decided = true;
         const result = await ask(connection, words, timeout);
         resolve(result);
-        if ("cause" in result && isTimeout(result.cause)) {
-          await watchdog.redialIfSilent(() => redis === connection || redis.isOpen);
+        if ("cause" in result && isStuck(result.cause)) {
+          await watchdog.redialIfStuck(() => redis === connection || redis.isOpen);
         }
       }
     };
@@ -79,11 +79,12 @@ function outcomeOf(cause: unknown, connection: Connection): typeof WriteError {
   return connection.isReady ? RefusedError : UnknownOutcomeError;
 }
 
-function isTimeout(cause: unknown): boolean {
-  return cause instanceof TimeoutError || cause instanceof TimeoutReadError;
+function isStuck(cause: unknown): boolean {
+  const loggedOut = cause instanceof ErrorReply && cause.message.startsWith("NOAUTH ");
+  return loggedOut || cause instanceof TimeoutError || cause instanceof TimeoutReadError;
 }
 
-/** Replaces a connection's socket once it is silent. node-redis would wait on it for ever. */
+/** Replaces a socket that is silent or logged out. node-redis would keep it for ever. */
 class Watchdog {
   static readonly #all = new WeakMap<Connection, Watchdog>();
   #inHandshake = false;
@@ -102,16 +103,16 @@ class Watchdog {
     Watchdog.#all.set(connection, this);
   }
 
-  async redialIfSilent(isWanted: () => boolean): Promise<void> {
+  async redialIfStuck(isWanted: () => boolean): Promise<void> {
     if (this.#probing) {
       return;
     }
     this.#probing = true;
-    const silent = await this.connection.sendCommand(["PING"], PROBE).then(() => false, isTimeout);
+    const stuck = await this.connection.sendCommand(["PING"], PROBE).then(() => false, isStuck);
     this.#probing = false;
     const { isOpen, isReady } = this.connection;
     // In any other state node-redis is dialling, and two sockets would share one queue of replies.
-    if (silent && (isReady || this.#inHandshake)) {
+    if (stuck && (isReady || this.#inHandshake)) {
       this.connection.destroy();
       if (!isReady) {
         await new Promise(setImmediate); // The handshake's own loop must see the end first.

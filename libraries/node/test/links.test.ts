@@ -188,6 +188,18 @@ test("a handshake's error does not speak for the write behind it", async (t) => 
   equal(await outcomeOf(write), "unknown");
 });
 
+test("a connection that was logged out logs in again", async (t) => {
+  const relay = new Relay();
+  const pool = createClientPool({ url: await relay.listen() }, { maximum: 1, acquireTimeout: 0 });
+  await pool.connect();
+  t.after(() => pool.destroy());
+  relay.pass = (data, to, link) =>
+    to.write(link === 0 && !/RF\.|PING/.test(String(data)) ? "-NOAUTH log in\r\n" : data);
+  const client = new Client(pool, PATIENT);
+  await rejects(client.delete("{out}", { ifVersion: "1" }), RefusedError);
+  equal((await client.get("{out}")).value, null);
+});
+
 test("a reply that comes late goes to nobody else", async (t) => {
   const relay = new Relay();
   const redis = await createClient({ url: await relay.listen() }).connect();
