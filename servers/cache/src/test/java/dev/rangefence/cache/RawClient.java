@@ -25,6 +25,7 @@ import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** One link to one server, with no routing, retries or copies to hide what the server does. */
 final class RawClient implements Receiver<CacheMessage> {
@@ -118,6 +120,17 @@ final class RawClient implements Receiver<CacheMessage> {
     return read(
             false, List.of(ask), read -> new Request.ReadWithPages(PAGE_SECRET, true, pages, read))
         .getFirst();
+  }
+
+  /** Asks for one page many times in one request. */
+  List<CompletableFuture<Answer>> list(PageRequest page, int times) {
+    List<Request.PageAsk> pages =
+        IntStream.range(0, times)
+            .mapToObj(i -> new Request.PageAsk(i, page.after(), page.limit()))
+            .toList();
+    List<Ask> asks =
+        Collections.nCopies(times, new Ask(page.prefix().asKey(), Version.ABSENT, false));
+    return read(false, asks, read -> new Request.ReadWithPages(PAGE_SECRET, true, pages, read));
   }
 
   List<CompletableFuture<Answer>> read(boolean backup, List<Ask> asks) {

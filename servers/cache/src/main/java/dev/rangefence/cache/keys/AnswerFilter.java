@@ -5,6 +5,7 @@ import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Stored;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Hears of a miss's answer before its reader does, and says whether the reader gets it. */
 interface AnswerFilter {
@@ -47,6 +48,16 @@ interface AnswerFilter {
 
   default PageReader before(PageReader reader) {
     return new PageReader() {
+      @Override
+      public @Nullable Object link() {
+        return reader.link();
+      }
+
+      @Override
+      public long nanosLeft(long nowNanos) {
+        return reader.nanosLeft(nowNanos);
+      }
+
       @Override
       public boolean wantsAge() {
         return reader.wantsAge();

@@ -44,6 +44,7 @@ final class Listings {
   private final ListingMemory memory;
   private final KnownKeys known;
   private final PageFetches fetches;
+  private final PageTurns turns;
   private final PrefixLeases leases;
   private final NavigableSet<SortKey> marked = new TreeSet<>();
   private final Map<SortKey, Lull> lulls = new HashMap<>();
@@ -56,9 +57,14 @@ final class Listings {
     this.shard = shard;
     this.memory = memory;
     this.known = new KnownKeys(this::charge);
-    this.fetches = new PageFetches(shard, this, known);
+    this.turns = new PageTurns(shard);
+    this.fetches = new PageFetches(shard, this, known, turns);
     this.leases = new PrefixLeases(shard);
     memory.addShard(this::trimSoon);
+  }
+
+  void listInTurn(PageRequest request, PageReader reader) {
+    turns.await(reader, () -> list(request, reader));
   }
 
   void list(PageRequest request, PageReader reader) {
@@ -88,7 +94,7 @@ final class Listings {
     if (!Fronted.hasPrefix(request.prefix().asKey())) { // F11
       leases.offer(found.end().tenureId(), request, reader);
     }
-    reader.found(found.page(), found.sinceNanos());
+    turns.hand(reader, found.page(), found.sinceNanos());
   }
 
   PrefixLeases leases() {

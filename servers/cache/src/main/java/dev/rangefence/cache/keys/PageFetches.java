@@ -37,9 +37,11 @@ final class PageFetches {
   private final Shard shard;
   private final Listings listings;
   private final KnownKeys known;
+  private final PageTurns turns;
   private final Map<PageRequest, Fetch> out = new LinkedHashMap<>();
 
-  PageFetches(Shard shard, Listings listings, KnownKeys known) {
+  PageFetches(Shard shard, Listings listings, KnownKeys known, PageTurns turns) {
+    this.turns = turns;
     this.shard = shard;
     this.listings = listings;
     this.known = known;
@@ -149,7 +151,7 @@ final class PageFetches {
       Key after = request.after();
       int bytes = request.prefix().asKey().length() + (after == null ? 0 : after.length());
       long sinceNanos = shard.sightings().sinceNanos(request, bytes, answer.absences(), contents);
-      end(reader -> reader.found(page, sinceNanos));
+      end(reader -> turns.hand(reader, page, sinceNanos));
     }
 
     /** Answers from memory if it now can, as that knows the page's age. */
@@ -162,7 +164,7 @@ final class PageFetches {
                 ? KeyPage.of(page.entries(), request.limit())
                 : page;
         long nowNanos = shard.loop().clock().nanos();
-        end(reader -> reader.found(asked, nowNanos));
+        end(reader -> turns.hand(reader, asked, nowNanos));
       } else {
         end(reader -> listings.answer(request, found, reader));
       }
@@ -175,7 +177,7 @@ final class PageFetches {
     private void end(Consumer<PageReader> answer) {
       out.remove(request);
       readers.forEach(answer);
-      lateReaders.forEach(reader -> listings.list(request, reader));
+      lateReaders.forEach(reader -> listings.listInTurn(request, reader));
       listings.keepWithinLimit();
     }
 

@@ -2,12 +2,23 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.store.KeyPage;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Waits for one page of a listing. It gets exactly one answer, on any thread. */
 public interface PageReader {
   /** Whether the page's age is worth more work for storage, if only storage can tell it. */
   default boolean wantsAge() {
     return false;
+  }
+
+  /** Stands for the client's link, which takes turns with others. Null for a write's check. */
+  default @Nullable Object link() {
+    return null;
+  }
+
+  /** As {@link Reader#nanosLeft}. */
+  default long nanosLeft(long nowNanos) {
+    return Long.MAX_VALUE;
   }
 
   default boolean wantsLease() {

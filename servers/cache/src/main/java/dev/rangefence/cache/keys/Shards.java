@@ -114,7 +114,7 @@ public final class Shards {
       counted.declined(Fronting.READ_ONLY);
     } else {
       Shard shard = shards.get(numberOf(position));
-      Runnable list = () -> shard.listings().list(request, counted);
+      Runnable list = () -> shard.listings().listInTurn(request, counted);
       if (shared.fronting().isInDoubt(request.prefix().asKey())) {
         unlessFronted(shard, list, counted::declined);
       } else {

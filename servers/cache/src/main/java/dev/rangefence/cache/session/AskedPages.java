@@ -2,7 +2,6 @@ package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.PageReader;
-import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.session.ReadCall.Miss;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.protocol.PageRequest;
@@ -56,36 +55,48 @@ final class AskedPages {
         .toList();
   }
 
-  void list(int index, Shards shards, Miss miss) {
+  void list(int index, ClientSession session, Miss miss) {
     PageRequest request = Objects.requireNonNull(byIndex[index]);
-    shards.list(
-        request,
-        new PageReader() {
-          @Override
-          public boolean wantsAge() {
-            return wantsAges;
-          }
+    session
+        .shards()
+        .list(
+            request,
+            new PageReader() {
+              @Override
+              public Object link() {
+                return session;
+              }
 
-          @Override
-          public boolean wantsLease() {
-            return miss.wantsLease();
-          }
+              @Override
+              public long nanosLeft(long nowNanos) {
+                return miss.nanosLeft(nowNanos);
+              }
 
-          @Override
-          public void mayLeaseWhile(BooleanSupplier offerStands) {
-            miss.mayLeaseWhile(offerStands);
-          }
+              @Override
+              public boolean wantsAge() {
+                return wantsAges;
+              }
 
-          @Override
-          public void found(KeyPage page, long sinceNanos) {
-            Bytes value = PageValue.of(request.prefix(), rowsOf(page), page.more());
-            miss.found(new Stored(PageValue.digest(value, secret), value), sinceNanos);
-          }
+              @Override
+              public boolean wantsLease() {
+                return miss.wantsLease();
+              }
 
-          @Override
-          public void declined(Decline why) {
-            miss.declined(why);
-          }
-        });
+              @Override
+              public void mayLeaseWhile(BooleanSupplier offerStands) {
+                miss.mayLeaseWhile(offerStands);
+              }
+
+              @Override
+              public void found(KeyPage page, long sinceNanos) {
+                Bytes value = PageValue.of(request.prefix(), rowsOf(page), page.more());
+                miss.found(new Stored(PageValue.digest(value, secret), value), sinceNanos);
+              }
+
+              @Override
+              public void declined(Decline why) {
+                miss.declined(why);
+              }
+            });
   }
 }

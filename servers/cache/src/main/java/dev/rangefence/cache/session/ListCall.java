@@ -47,6 +47,16 @@ final class ListCall implements PageReader {
   }
 
   @Override
+  public Object link() {
+    return session;
+  }
+
+  @Override
+  public long nanosLeft(long nowNanos) {
+    return session.isClosed() ? 0 : Long.MAX_VALUE;
+  }
+
+  @Override
   public boolean wantsAge() {
     return request.wantsAge();
   }

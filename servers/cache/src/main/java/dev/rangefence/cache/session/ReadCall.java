@@ -280,9 +280,7 @@ final class ReadCall {
       } else if (mayWait && pages.isAt(index)) {
         missesOut++;
         pages.list(
-            index,
-            session.shards(),
-            new Miss(index, key, keys.heldVersion(index), keys.wantsLease(index)));
+            index, session, new Miss(index, key, keys.heldVersion(index), keys.wantsLease(index)));
       } else if (!mayWait || (!keys.isRetried(index) && overloaded.test(key.position()))) {
         shared.counters().add(Count.SHED);
         refusals.declined(index, Refusal.OVERLOADED);
