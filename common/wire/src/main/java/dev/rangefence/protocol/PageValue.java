@@ -21,6 +21,7 @@ import java.util.List;
  */
 public final class PageValue {
   private static final int ROW_BYTES = Long.BYTES + Short.BYTES;
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   private interface RowReader<T> {
     T read(long version, byte[] array, int offset, int length);
@@ -58,19 +59,57 @@ public final class PageValue {
   }
 
   public static List<Reply.ListedKey> rows(Prefix prefix, Bytes page) {
-    byte[] common = Raw.array(prefix.asKey());
     return read(
         page,
-        (version, array, offset, length) -> {
-          byte[] key = Arrays.copyOf(common, common.length + length);
-          System.arraycopy(array, offset, key, common.length, length);
-          return new Reply.ListedKey(Key.wrap(key), new Version(version));
-        });
+        (version, array, offset, length) ->
+            new Reply.ListedKey(wholeKey(prefix, array, offset, length), new Version(version)));
   }
 
-  /** What follows the prefix in each key, as text. */
+  /** The last key of a page that has one. */
+  public static Key lastKey(Prefix prefix, Bytes page) {
+    List<Integer> offsets = read(page, (version, array, offset, length) -> offset);
+    int last = offsets.get(offsets.size() - 1);
+    return wholeKey(prefix, Raw.array(page), last, page.length() - last);
+  }
+
+  private static Key wholeKey(Prefix prefix, byte[] array, int offset, int length) {
+    byte[] common = Raw.array(prefix.asKey());
+    byte[] key = Arrays.copyOf(common, common.length + length);
+    System.arraycopy(array, offset, key, common.length, length);
+    return Key.wrap(key);
+  }
+
+  /** How many keys the page has. */
+  public static int size(Bytes page) {
+    ByteBuffer rows = page.asBuffer();
+    int size = 0;
+    for (int at = 1; at < rows.limit(); at += ROW_BYTES + rows.getChar(at + Long.BYTES)) {
+      size++;
+    }
+    return size;
+  }
+
+  /** The sum of the lengths of the keys that {@link #rows} would make. */
+  public static long keyBytes(Prefix prefix, Bytes page) {
+    return page.length() - 1 + (long) size(page) * (prefix.asKey().length() - ROW_BYTES);
+  }
+
+  /**
+   * What follows the prefix in each key, as text.
+   *
+   * @throws IllegalStateException if that is not UTF-8, since different keys would get one name
+   */
   public static List<String> names(Bytes page) {
-    return read(page, (version, array, offset, length) -> new String(array, offset, length, UTF_8));
+    return read(page, (version, array, offset, length) -> name(array, offset, length));
+  }
+
+  private static String name(byte[] array, int offset, int length) {
+    String name = new String(array, offset, length, UTF_8);
+    if (name.indexOf(REPLACEMENT_CHARACTER) >= 0
+        && !UTF_8.encode(name).equals(ByteBuffer.wrap(array, offset, length))) {
+      throw new IllegalStateException("a listed key is not UTF-8 after its prefix: use keys()");
+    }
+    return name;
   }
 
   private static <T> List<T> read(Bytes page, RowReader<T> reader) {

@@ -64,7 +64,7 @@ public final class Listing {
 
   /** This page with a value for each of its keys, as a stand-in for the client may have to give. */
   public Listing withValues(List<Versioned> ofItsKeys) {
-    if (ofItsKeys.size() != items().size()) {
+    if (ofItsKeys.size() != size()) {
       throw new IllegalArgumentException(ofItsKeys.size() + " values for " + this);
     }
     Listing filled = new Listing(cursor, page, List.copyOf(ofItsKeys));
@@ -88,7 +88,21 @@ public final class Listing {
     return items().stream().map(Item::key).toList();
   }
 
-  /** What follows the prefix in each key, decoded as UTF-8. It costs less than {@link #keys}. */
+  /** How many keys this page has. */
+  public int size() {
+    return PageValue.size(page);
+  }
+
+  /** The sum of its keys' lengths. They take that memory only once {@link #keys} is called. */
+  public long keyBytes() {
+    return PageValue.keyBytes(prefix(), page);
+  }
+
+  /**
+   * What follows the prefix in each key, decoded as UTF-8. It costs less than {@link #keys}.
+   *
+   * @throws IllegalStateException if that part of a key is not UTF-8
+   */
   public List<String> names() {
     return PageValue.names(page);
   }
@@ -110,9 +124,14 @@ public final class Listing {
     if (!PageValue.hasMore(page)) {
       return Optional.empty();
     }
-    Key last = items().get(items().size() - 1).key();
+    Key last = PageValue.lastKey(prefix(), page);
     PageRequest following = new PageRequest(prefix(), last, cursor.limit());
     return Optional.of(new ListCursor(following, fingerprintSoFar(), cursor.bringsValues()));
+  }
+
+  /** How many values this page is to come with. */
+  int valuesToRead() {
+    return cursor.bringsValues() ? size() : 0;
   }
 
   /** The keys whose values these pages are to come with, page after page. */
@@ -129,8 +148,8 @@ public final class Listing {
     int from = 0;
     for (Listing each : pages) {
       if (each.cursor.bringsValues()) {
-        filled.add(each.withValues(values.subList(from, from + each.items().size())));
-        from += each.items().size();
+        filled.add(each.withValues(values.subList(from, from + each.size())));
+        from += each.size();
       } else {
         filled.add(each);
       }
@@ -165,8 +184,11 @@ public final class Listing {
 
   private @Nullable Fingerprint fingerprintSoFar() {
     Fingerprint all = cursor.earlier();
-    for (int i = 0; all != null && i < items().size(); i++) {
-      all = all.plus(items().get(i).key(), items().get(i).version());
+    if (all != null) {
+      // Not items(), which would keep the keys unpacked.
+      for (Reply.ListedKey row : PageValue.rows(prefix(), page)) {
+        all = all.plus(row.key(), row.version());
+      }
     }
     return all;
   }
@@ -174,6 +196,6 @@ public final class Listing {
   @Override
   public String toString() {
     String end = PageValue.hasMore(page) ? ", and more]" : "]";
-    return "Listing[" + items().size() + " keys under " + prefix() + end;
+    return "Listing[" + size() + " keys under " + prefix() + end;
   }
 }

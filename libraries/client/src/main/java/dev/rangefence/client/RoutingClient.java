@@ -192,7 +192,7 @@ final class RoutingClient implements RangefenceClient {
       spareLookups = null;
     }
     lookups.prepare(newKeys, router.map());
-    query.tryLocally(newKeys, lookups, nowNanos, nowMillis);
+    query.tryLocally(newKeys, lookups, maxGatheredBytes(), nowNanos, nowMillis);
     if (onLoop) {
       spareLookups = lookups;
     }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step that must wait for its turn reads its keys at once, into a set of its own. In its turn
  * it only has to prove those answers, which seldom takes a message. So steps travel side by side.
+ * All steps that wait are proven together, or a key that keeps changing would cost each of them a
+ * round trip and a review of the whole set.
  */
 final class SnapshotRun implements Snapshot {
   private static final Failure CONTRADICTED =
@@ -39,6 +41,9 @@ final class SnapshotRun implements Snapshot {
   private interface Shower<E> {
     E show(int slot, int index);
   }
+
+  /** What a step reads ahead of its turn. */
+  private record Ahead(List<Key> keys, CompletableFuture<ReadSet> answers) {}
 
   private final RoutingClient client;
   private final Reads reads;
@@ -60,6 +65,9 @@ final class SnapshotRun implements Snapshot {
 
   /** The keys that have a slot, and that no step has taken on. */
   private final List<Key> unread = new ArrayList<>();
+
+  /** Those that the set has not adopted yet, in the order of their slots. */
+  private final List<Ahead> waiting = new ArrayList<>();
 
   private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
   private int slotCount;
@@ -129,11 +137,32 @@ final class SnapshotRun implements Snapshot {
         step(
             Arrays.asList(names),
             Limits.MAX_KEYS_PER_READ,
-            (slot, index) -> new Listing(cursors[index], set.keep(slot), null));
+            (slot, index) -> page(cursors[index], slot));
     return needsValues ? pages.thenCompose(this::addValues) : pages;
   }
 
+  /** Reading a page's values unpacks its keys, which may then take hundreds of times as much. */
+  private Listing page(ListCursor cursor, int slot) {
+    Listing page = new Listing(cursor, set.keep(slot), null);
+    if (cursor.bringsValues()) {
+      set.alsoHold(page.keyBytes());
+      requireRoomFor(set.heldBytes());
+    }
+    return page;
+  }
+
+  private void requireRoomFor(long bytes) {
+    if (bytes > client.maxGatheredBytes()) {
+      throw Failure.tooManyBytes(client.maxGatheredBytes()).toReadException();
+    }
+  }
+
   private CompletableFuture<List<Listing>> addValues(List<Listing> pages) {
+    Failure tooMany =
+        Failure.ifTooManyKeys(pages.stream().mapToInt(Listing::valuesToRead).sum(), MAX_KEYS);
+    if (tooMany != null) {
+      throw tooMany.toReadException();
+    }
     return read(Listing.keysToRead(pages), MAX_KEYS).thenApply(all -> Listing.fill(pages, all));
   }
 
@@ -166,15 +195,15 @@ final class SnapshotRun implements Snapshot {
       Key[] fresh = unread.toArray(NO_KEYS);
       // After a failed step the set is in no known state, and all later steps fail with it.
       if (lastStep.isDone() || fresh.length == 0) {
-        step =
-            CompletableFuture.allOf(lastStep, unlocked)
-                .thenCompose(none -> prove(fresh, null, show));
+        step = CompletableFuture.allOf(lastStep, unlocked).thenCompose(none -> prove(fresh, show));
       } else {
         CompletableFuture<ReadSet> ahead =
             unlocked.thenCompose(now -> begin(query(newSet(fresh), this::keepAhead), fresh));
+        int upTo = slotCount;
         step =
             CompletableFuture.allOf(lastStep, ahead)
-                .thenCompose(none -> prove(fresh, ahead.join(), show));
+                .thenCompose(none -> set.size() < upTo ? proveWaiting(show) : prove(NO_KEYS, show));
+        waiting.add(new Ahead(Arrays.asList(fresh), ahead));
       }
       lastStep = step;
       unread.clear();
@@ -210,25 +239,41 @@ final class SnapshotRun implements Snapshot {
   }
 
   private ReadSet keepAhead(ReadSet own) {
-    if (bytesAhead.addAndGet(own.heldBytes()) > client.maxGatheredBytes()) {
-      throw Failure.tooManyBytes(client.maxGatheredBytes()).toReadException();
-    }
+    requireRoomFor(bytesAhead.addAndGet(own.heldBytes()));
     own.keepAll();
     return own;
   }
 
-  private <R> CompletableFuture<R> prove(Key[] fresh, @Nullable ReadSet ahead, Supplier<R> show) {
+  private <R> CompletableFuture<R> prove(Key[] fresh, Supplier<R> show) {
     if (fresh.length == 0) {
       return CompletableFuture.completedFuture(show.get());
     }
     set.add(fresh);
-    Query<R> query = query(set, same -> show.get());
-    if (ahead == null) {
-      return begin(query, fresh);
+    return begin(query(set, same -> show.get()), fresh);
+  }
+
+  /** Proves all steps that wait, up to the first whose own read has failed. */
+  private <R> CompletableFuture<R> proveWaiting(Supplier<R> show) {
+    List<Ahead> group;
+    synchronized (this) {
+      group = List.copyOf(waiting);
+      waiting.clear();
     }
-    set.adopt(ahead);
-    query.skipCopies(reads.clock().nanos());
-    return client.submit(query);
+    return CompletableFuture.allOf(
+            group.stream().map(Ahead::answers).toArray(CompletableFuture<?>[]::new))
+        .handle((none, failure) ->
+            group.stream().takeWhile(each -> !each.answers.isCompletedExceptionally()))
+        .thenCompose(answered -> {
+          answered.forEach(this::adopt);
+          Query<R> query = query(set, same -> show.get());
+          query.skipCopies(reads.clock().nanos());
+          return client.submit(query);
+        });
+  }
+
+  private void adopt(Ahead ahead) {
+    set.add(ahead.keys.toArray(NO_KEYS));
+    set.adopt(ahead.answers.join());
   }
 
   private <R> Query<R> query(ReadSet of, Function<ReadSet, R> result) {

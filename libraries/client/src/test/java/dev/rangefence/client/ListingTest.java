@@ -245,6 +245,17 @@ final class ListingTest {
     assertThat(cluster.heard(Request.Read.class)).isEmpty();
   }
 
+  @Test
+  void differentKeysNeverGetOneName() {
+    cluster.set(Key.of("{t}/\uFFFD"), "v");
+    assertThat(world.await(client.listAsync(PREFIX)).names()).containsExactly("\uFFFD");
+
+    cluster.set(Key.wrap(new byte[] {'{', 't', '}', '/', -1}), "v");
+    assertThatIllegalStateException()
+        .isThrownBy(world.await(client.listAsync(PREFIX))::names)
+        .withMessageContaining("keys()");
+  }
+
   private RangefenceClient withThePageLeased() {
     RangefenceClient copying = cluster.client(builder -> builder.copies(Copies.BOTH));
     for (int read = 0; read < 10; read++) {

@@ -273,14 +273,17 @@ public final class LinkedCache implements RangefenceClient {
   public CompletableFuture<Void> drain() {
     if (!serverStopped.get() && draining.compareAndSet(false, true)) {
       host.markDraining();
+      // It ends on the server's loop, which a caller's callback must not hold up.
       node.drain()
-          .whenComplete((_, failure) -> {
-            if (failure == null) {
-              drained.complete(null);
-            } else {
-              drained.completeExceptionally(failure);
-            }
-          });
+          .whenCompleteAsync(
+              (_, failure) -> {
+                if (failure == null) {
+                  drained.complete(null);
+                } else {
+                  drained.completeExceptionally(failure);
+                }
+              },
+              Thread.ofPlatform().name("rangefence-drained")::start);
     }
     return drained.copy();
   }

@@ -90,13 +90,17 @@ public final class Query<T> extends AdmittedRead<T> {
    * Answers the set's last slots, those of {@code newKeys}, from leased copies where it can, and
    * ends if nothing more is needed. On the caller's thread, before the query is handed in.
    */
-  public void tryLocally(Key[] newKeys, Lookups lookups, long nowNanos, long nowMillis) {
+  public void tryLocally(
+      Key[] newKeys, Lookups lookups, long maxBytes, long nowNanos, long nowMillis) {
     startNanos = nowNanos;
     int first = set.size() - newKeys.length;
     try {
       for (int i = 0; i < newKeys.length; i++) {
         if (lookups.find(i, newKeys[i], nowNanos, nowMillis)) {
           set.record(first + i, lookups.copy(), nowNanos);
+          if (set.heldBytes() > maxBytes) {
+            throw Failure.tooManyBytes(maxBytes).toReadException();
+          }
         } else {
           openCount++;
         }

@@ -194,6 +194,11 @@ public final class ReadSet {
     return heldBytes;
   }
 
+  /** Counts memory that the read is about to take for something other than values. */
+  public void alsoHold(long bytes) {
+    heldBytes += bytes;
+  }
+
   /** Takes a copy that was found leased after {@code nowNanos}. */
   void record(int slot, Copy leased, long nowNanos) {
     long version = leased.version;

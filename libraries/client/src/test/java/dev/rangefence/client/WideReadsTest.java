@@ -1,0 +1,93 @@
+package dev.rangefence.client;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
+import dev.rangefence.core.internal.Causes;
+import dev.rangefence.testkit.SimWorld;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Reads that take far more memory or steps than most. */
+final class WideReadsTest {
+  private final FakeCluster cluster = new FakeCluster();
+  private final SimWorld world = cluster.world;
+
+  private List<Key> fill(String prefix, int count, String value) {
+    List<Key> keys = IntStream.range(0, count).mapToObj(i -> Key.of(prefix + i)).toList();
+    keys.forEach(key -> cluster.set(key, value));
+    return keys;
+  }
+
+  private void assertTooLarge(CompletableFuture<?> read) {
+    Throwable failure = world.await(read.handle((none, thrown) -> thrown));
+    assertThat(failure).isNotNull();
+    assertThat(((ReadException) Causes.unwrap(failure)).reason()).isEqualTo(Reason.TOO_LARGE);
+  }
+
+  @Test
+  void leasedCopiesAreHeldToTheLimitToo() {
+    RangefenceClient client = cluster.client(it -> it.copies(Copies.BOTH).readMemoryBytes(1 << 20));
+    List<Key> keys = fill("k", 11, "v".repeat(100_000));
+    for (int round = 0; round < 3; round++) {
+      keys.forEach(key -> world.await(client.getAsync(key)));
+    }
+
+    assertThat(client.getAllAsync(keys.subList(0, 10))).isCompleted();
+    assertTooLarge(client.getAllAsync(keys));
+    assertTooLarge(client.snapshotAsync(view -> view.getAllAsync(keys)));
+  }
+
+  @Test
+  void listedKeysCountWithTheirPrefixesBeforeTheirValuesAreRead() {
+    RangefenceClient client = cluster.client(it -> it.readMemoryBytes(1 << 20));
+    String prefix = "{t}" + "p".repeat(4000);
+    fill(prefix, 100, "v");
+    ListCursor cursor = ListCursor.of(Prefix.of(prefix)).withValues();
+
+    assertThat(world.await(client.listAsync(cursor)).values()).hasSize(100);
+    assertTooLarge(client.snapshotAsync(view -> view.listAllAsync(Collections.nCopies(3, cursor))));
+  }
+
+  @Test
+  void stepsThatBeginTogetherAreConfirmedTogether() {
+    RangefenceClient client = cluster.client(it -> it.copies(Copies.NONE));
+    List<Key> keys = fill("k", 200, "old");
+    world.await(client.getAsync(keys.get(0)));
+    world.runFor(ofMillis(100));
+
+    CompletableFuture<List<Versioned>> read =
+        client.snapshotAsync(view -> {
+          var steps = keys.stream().map(view::getAsync).toList();
+          return CompletableFuture.allOf(steps.toArray(new CompletableFuture<?>[0]))
+              .thenApply(none -> steps.stream().map(CompletableFuture::join).toList());
+        });
+    world.after(1000, () -> cluster.set(keys.get(0), "new"));
+
+    assertThat(world.await(read)).isEqualTo(keys.stream().map(cluster::get).toList());
+    assertThat(client.stats().secondRounds()).isOne();
+  }
+
+  @Test
+  void aStepThatFailsLeavesThoseBeforeItTheirAnswers() {
+    RangefenceClient client = cluster.client(it -> it.readMemoryBytes(100_000));
+    List<Key> keys = fill("k", 4, "v");
+    cluster.set(keys.get(2), "v".repeat(200_000));
+
+    List<CompletableFuture<Versioned>> steps =
+        world.await(
+            client.snapshotAsync(view -> {
+              var all = keys.stream().map(view::getAsync).toList();
+              return all.get(3).handle((none, failure) -> all);
+            }));
+
+    assertThat(world.await(steps.get(1))).isEqualTo(cluster.get(keys.get(1)));
+    assertTooLarge(steps.get(2));
+    assertTooLarge(steps.get(3));
+  }
+}
