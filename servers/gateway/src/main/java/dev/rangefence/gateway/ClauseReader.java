@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
@@ -27,16 +28,20 @@ final class ClauseReader {
   private final Snapshot view;
   private final Finding[] found;
   private final AtomicInteger keys;
+  private final AtomicLong unpackedBytes = new AtomicLong();
+  private final MemoryPool.Account memory;
 
-  private ClauseReader(Snapshot view, int clauses) {
+  private ClauseReader(Snapshot view, int clauses, MemoryPool.Account memory) {
+    this.memory = memory;
     this.view = view;
     this.found = new Finding[clauses];
     this.keys = new AtomicInteger(clauses);
   }
 
   /** Answers in the clauses' order. */
-  static CompletableFuture<List<Finding>> read(Snapshot view, List<ReadClause> clauses) {
-    ClauseReader reader = new ClauseReader(view, clauses.size());
+  static CompletableFuture<List<Finding>> read(
+      Snapshot view, List<ReadClause> clauses, MemoryPool.Account memory) {
+    ClauseReader reader = new ClauseReader(view, clauses.size(), memory);
     List<WantedKey> keys = new ArrayList<>();
     List<WantedPage> pages = new ArrayList<>();
     for (int i = 0; i < clauses.size(); i++) {
@@ -71,18 +76,27 @@ final class ClauseReader {
         });
   }
 
+  /** Ends a read that can never be answered, before its keys are hashed. */
+  private void count(List<Listing> pages) {
+    if (keys.addAndGet(pages.stream().mapToInt(Listing::size).sum()) > Snapshot.MAX_KEYS) {
+      throw new ReadException(Reason.TOO_LARGE, ExactReads.TOO_MANY);
+    }
+    long bytes = pages.stream().mapToLong(ReadRoom::unpackedBytes).sum();
+    if (!memory.couldEverTake(unpackedBytes.addAndGet(bytes))) {
+      throw new BadCommand(ReadRoom.NONE_LEFT);
+    }
+  }
+
   private CompletableFuture<Void> list(List<WantedPage> wanted) {
     return view.listAllAsync(wanted.stream().map(WantedPage::cursor).toList())
         .thenCompose(pages -> {
+          count(pages);
           List<WantedPage> further = new ArrayList<>();
           for (int i = 0; i < wanted.size(); i++) {
-            Listing page = pages.get(i);
-            if (keys.addAndGet(page.items().size()) > Snapshot.MAX_KEYS) {
-              throw new ReadException(Reason.TOO_LARGE, ExactReads.TOO_MANY);
-            }
             Finding.OfPrefix listed = wanted.get(i).of;
-            listed.add(page);
-            page.next().ifPresent(cursor -> further.add(new WantedPage(listed, cursor)));
+            listed
+                .add(pages.get(i))
+                .ifPresent(cursor -> further.add(new WantedPage(listed, cursor)));
           }
           return further.isEmpty() ? completedFuture(null) : inParts(further, this::list);
         });

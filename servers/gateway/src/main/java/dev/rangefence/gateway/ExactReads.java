@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * {@code RF.READ clause...} and {@code RF.STEP token clause...}.
@@ -27,10 +27,16 @@ final class ExactReads {
   /** The loop hashes them at each step. */
   private static final long MAX_BYTES_IN_STEPS = 64 << 20;
 
+  private static final Resp NO_ROOM = Failures.unavailable(ReadRoom.NONE_LEFT);
+
   private ExactReads() {}
 
   static CompletableFuture<Resp> once(Conversation from, Command command, Duration timeout) {
-    return read(from, ReadClause.allOf(command, 1), timeout, ExactReads::replies);
+    return read(
+        from,
+        ReadClause.allOf(command, 1),
+        timeout,
+        (found, room) -> takeRoom(found, room) ? replies(found) : NO_ROOM);
   }
 
   static CompletableFuture<Resp> step(Conversation from, Command command, Duration timeout) {
@@ -42,26 +48,37 @@ final class ExactReads {
     } else if (StepToken.bytesFor(all) > Limits.MAX_VALUE_BYTES) {
       throw new BadCommand("ERR the keys and prefixes of a read in steps may take 16 MiB");
     }
-    return read(from, all, timeout, found -> answerStep(earlier, all, found));
+    return read(from, all, timeout, (found, room) -> answerStep(earlier, all, found, room));
   }
 
   private static CompletableFuture<Resp> read(
       Conversation from,
       List<ReadClause> clauses,
       Duration timeout,
-      Function<List<Finding>, Resp> reply) {
+      BiFunction<List<Finding>, ReadRoom, Resp> reply) {
     if (from.transaction().isOpen() || from.transaction().isWatching()) {
       throw new BadCommand("ERR RF.READ and RF.STEP are not allowed after WATCH or inside MULTI");
     }
     clauses.forEach(clause -> from.require(Right.READ, clause.name()));
+    ReadRoom room = new ReadRoom(from.memory());
+    if (!room.tryTake(
+        StepToken.bytesFor(clauses) + (long) ReadRoom.KEY_OVERHEAD_BYTES * clauses.size())) {
+      return CompletableFuture.completedFuture(NO_ROOM);
+    }
     return from.shard()
         .client()
-        .snapshotAsync(view -> ClauseReader.read(view, clauses), timeout)
-        .handle(
-            (found, failure) -> failure == null ? reply.apply(found) : Failures.ofRead(failure));
+        .snapshotAsync(view -> ClauseReader.read(view, clauses, from.memory()), timeout)
+        .handle((found, failure) ->
+            failure == null ? reply.apply(found, room) : Failures.ofRead(failure))
+        .whenComplete((_, _) -> room.release());
   }
 
-  private static Resp answerStep(StepToken earlier, List<ReadClause> all, List<Finding> found) {
+  private static boolean takeRoom(List<Finding> toShow, ReadRoom room) {
+    return room.tryTake(toShow.stream().mapToLong(Finding::unpackedBytes).sum());
+  }
+
+  private static Resp answerStep(
+      StepToken earlier, List<ReadClause> all, List<Finding> found, ReadRoom room) {
     long bytes =
         found.stream().flatMap(it -> it.values().stream()).mapToLong(Versioned::length).sum();
     if (bytes > MAX_BYTES_IN_STEPS) {
@@ -70,10 +87,14 @@ final class ExactReads {
     List<Finding> again = found.subList(0, earlier.clauses().size());
     List<Finding> added = found.subList(again.size(), found.size());
     Bytes ofEarlier = digest(Bytes.EMPTY, again);
+    boolean unchanged = ofEarlier.equals(earlier.digest());
+    if (!takeRoom(unchanged ? added : found, room)) {
+      return NO_ROOM;
+    }
     return new Resp.Array(
         List.of(
             new Resp.Bulk(new StepToken(all, digest(ofEarlier, added)).encode()),
-            ofEarlier.equals(earlier.digest()) ? new Resp.Null() : replies(again),
+            unchanged ? new Resp.Null() : replies(again),
             replies(added)));
   }
 

@@ -2,6 +2,7 @@ package dev.rangefence.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.internal.Fronted;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** What was found for one {@link ReadClause}. */
@@ -17,6 +19,11 @@ sealed interface Finding {
   Resp reply();
 
   List<Versioned> values();
+
+  /** What {@link #reply} takes beyond what is already held. */
+  default long unpackedBytes() {
+    return 0;
+  }
 
   /**
    * Values count too, since the next step may reach another cluster that has the same versions. A
@@ -49,10 +56,10 @@ sealed interface Finding {
     }
   }
 
-  /** It is whole once it has been given the last page. */
+  /** It is whole once it has been given the last page. Pages stay packed until the reply. */
   final class OfPrefix implements Finding {
     private final boolean withValues;
-    private final List<Listing.Item> items = new ArrayList<>();
+    private final List<Listing> pages = new ArrayList<>();
     private final List<Versioned> values = new ArrayList<>();
     private String digest = "";
 
@@ -60,14 +67,24 @@ sealed interface Finding {
       this.withValues = withValues;
     }
 
-    void add(Listing page) {
-      items.addAll(page.items());
+    /** Returns the page to add next, if any. */
+    Optional<ListCursor> add(Listing page) {
+      pages.add(page);
       values.addAll(withValues ? page.values() : List.of());
-      digest = page.next().isEmpty() ? page.digest() : "";
+      Optional<ListCursor> next = page.next();
+      digest = next.isEmpty() ? page.digest() : "";
+      return next;
+    }
+
+    @Override
+    public long unpackedBytes() {
+      return pages.stream().mapToLong(ReadRoom::unpackedBytes).sum()
+          + (long) ReadRoom.KEY_OVERHEAD_BYTES * values.size();
     }
 
     @Override
     public Resp reply() {
+      List<Listing.Item> items = pages.stream().flatMap(page -> page.items().stream()).toList();
       return new Resp.Array(
           List.of(
               Resp.text(digest),

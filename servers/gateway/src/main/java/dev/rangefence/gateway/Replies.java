@@ -6,7 +6,6 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,7 +56,7 @@ final class Replies {
       } else if (ofWrite || bytes <= SMALL_BYTES || answer instanceof Resp.Problem) {
         memory.take(bytes);
       } else if (bytes > MAX_REPLY_BYTES || !memory.tryTake(bytes)) {
-        fill(Failures.unavailable("the gateway has no memory left for replies"), inResp3, false);
+        fill(Failures.unavailable(ReadRoom.NONE_LEFT), inResp3, false);
         return;
       }
       if (answer instanceof Resp.Problem problem) {
@@ -78,7 +77,7 @@ final class Replies {
   private final Runnable onRoom;
   private final Streams streams;
   private final Runnable flush = this::flush;
-  private final Queue<Slot> slots = new ArrayDeque<>();
+  private final Queue<Slot> slots = new ShrinkingQueue<>();
   private Resp.@Nullable Problem last;
   private int window = FIRST_WINDOW;
   private int ready;

@@ -99,6 +99,16 @@ class TransactionsTest {
   }
 
   @Test
+  @ExpectedToFail("these are also the bytes of a client that relies on its WATCH")
+  void aFailedWatchLeavesThePoolsNextUserAlone() {
+    rig.client.failing.put(Key.of("a"), new WriteOutcome.Refused(Reason.TIMEOUT, "no owner"));
+    rig.ask("WATCH a");
+    rig.client.failing.clear();
+
+    assertThat(rig.ask("MULTI", "SET a 1", "EXEC")).endsWith("*1|+OK|");
+  }
+
+  @Test
   void aFailedWatchFailsTheNextExecUnlessItIsGivenUp() {
     rig.client.failing.put(Key.of("a"), new WriteOutcome.Refused(Reason.TIMEOUT, "no owner"));
 

@@ -1,0 +1,34 @@
+package dev.rangefence.gateway;
+
+import dev.rangefence.client.Listing;
+
+/** What one read holds of its connection's memory. It takes room before it unpacks anything. */
+final class ReadRoom {
+  /** The objects that stand for one key in a command, a listing or a reply. */
+  static final int KEY_OVERHEAD_BYTES = 96;
+
+  static final String NONE_LEFT = "the gateway has no memory left for replies";
+
+  private final MemoryPool.Account memory;
+  private long heldBytes;
+
+  ReadRoom(MemoryPool.Account memory) {
+    this.memory = memory;
+  }
+
+  /** What the page's keys take once each is whole, with its prefix. */
+  static long unpackedBytes(Listing page) {
+    return page.keyBytes() + (long) KEY_OVERHEAD_BYTES * page.size();
+  }
+
+  boolean tryTake(long bytes) {
+    boolean taken = bytes == 0 || memory.tryTake(bytes);
+    heldBytes += taken ? bytes : 0;
+    return taken;
+  }
+
+  void release() {
+    memory.release(heldBytes);
+    heldBytes = 0;
+  }
+}
