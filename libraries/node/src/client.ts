@@ -21,6 +21,10 @@ export class Client extends Reader {
     if (!(timeout > 0 && Number.isFinite(timeout))) {
       throw new RangeError("the timeout must be a positive number of milliseconds");
     }
+    // A pool shows its prefix nowhere else.
+    if ("_keyPrefix" in redis && redis._keyPrefix) {
+      throw new TypeError("keyPrefix is not supported: leave it out, and put it into your keys");
+    }
     this.#redis = redis;
     this.#timeout = timeout;
   }

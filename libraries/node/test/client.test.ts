@@ -200,6 +200,13 @@ test("with no connection, a write is refused and a read fails", async () => {
   );
 });
 
+test("a keyPrefix is refused, since tenants would share their keys", () => {
+  const options = { url, keyPrefix: "a:" };
+  for (const redis of [createClient(options), createClientPool(options)]) {
+    throws(() => new Client(redis), /keyPrefix/);
+  }
+});
+
 test("mistakes get clear errors", async () => {
   const { version } = await client.get("{wrong}");
   const twoTags = new Batch().put("{wrong}", "", { ifVersion: version }).check("{other}", version);
