@@ -11,10 +11,11 @@ Values were counted on the loop, which a read of leased copies never reaches. Wi
 
 Steps that began together read together, but were proven one after another. With one key being written, each of 600 steps took a round trip of its own. Each also reviewed the whole set, so 60,000 steps held the loop until the snapshot timed out.
 
-When a step's turn comes, all steps that wait now join the set, and one query proves them. The proof itself is unchanged: each answer keeps its own span.
+When a step's turn comes, the steps that began with it, and later ones that have their answers, now join the set, and one query proves them. The proof itself is unchanged: each answer keeps its own span.
 Steps before one whose read has failed keep their answers.
 
-Taking only the steps whose answers have arrived was the other design. By reasoning, answers that arrive one by one would still cost a review each.
+The first attempt waited for all open steps. `SnapshotStoriesTest` showed that a walk beside another then took five round trips for four levels.
+Taking only the steps whose answers have arrived was another design. By reasoning, answers that arrive one by one would still cost a review each.
 The cost is that a waiting step ends only when the slowest of its group has been answered. Steps that each begin after the last has ended are still proven one by one.
 
 On real processes the 600 steps now take one further round trip. The 60,000 take 0.3 to 2.8 s, and still hold up other reads for 0.1 to 0.9 s. Tests: `WideReadsTest`.

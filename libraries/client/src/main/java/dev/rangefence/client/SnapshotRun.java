@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step that must wait for its turn reads its keys at once, into a set of its own. In its turn
  * it only has to prove those answers, which seldom takes a message. So steps travel side by side.
- * All steps that wait are proven together, or a key that keeps changing would cost each of them a
+ * Steps that began together are proven together, or a key that keeps changing would cost each of them a
  * round trip and a review of the whole set.
  */
 final class SnapshotRun implements Snapshot {
@@ -42,8 +42,8 @@ final class SnapshotRun implements Snapshot {
     E show(int slot, int index);
   }
 
-  /** What a step reads ahead of its turn. */
-  private record Ahead(List<Key> keys, CompletableFuture<ReadSet> answers) {}
+  /** What a step reads ahead of its turn. Steps that began together have equal provenSlots. */
+  private record Ahead(List<Key> keys, CompletableFuture<ReadSet> answers, int provenSlots) {}
 
   private final RoutingClient client;
   private final Reads reads;
@@ -56,6 +56,7 @@ final class SnapshotRun implements Snapshot {
   private final AtomicLong bytesAhead = new AtomicLong();
 
   private volatile boolean contradicted;
+  private volatile int provenSlots;
 
   // Guarded by this.
   private final Map<Key, Integer> slots = new LinkedHashMap<>(USUAL_KEYS);
@@ -203,7 +204,7 @@ final class SnapshotRun implements Snapshot {
         step =
             CompletableFuture.allOf(lastStep, ahead)
                 .thenCompose(none -> set.size() < upTo ? proveWaiting(show) : prove(NO_KEYS, show));
-        waiting.add(new Ahead(Arrays.asList(fresh), ahead));
+        waiting.add(new Ahead(Arrays.asList(fresh), ahead, provenSlots));
       }
       lastStep = step;
       unread.clear();
@@ -252,12 +253,13 @@ final class SnapshotRun implements Snapshot {
     return begin(query(set, same -> show.get()), fresh);
   }
 
-  /** Proves all steps that wait, up to the first whose own read has failed. */
+  /** Proves the next step with those that began with it or have their answers, up to the first whose own read has failed. */
   private <R> CompletableFuture<R> proveWaiting(Supplier<R> show) {
     List<Ahead> group;
     synchronized (this) {
-      group = List.copyOf(waiting);
-      waiting.clear();
+      int began = waiting.get(0).provenSlots;
+      group = waiting.stream().takeWhile(each -> each.provenSlots == began || each.answers.isDone()).toList();
+      waiting.subList(0, group.size()).clear();
     }
     return CompletableFuture.allOf(
             group.stream().map(Ahead::answers).toArray(CompletableFuture<?>[]::new))
@@ -293,6 +295,7 @@ final class SnapshotRun implements Snapshot {
       throw CONTRADICTED.toReadException();
     }
     set.keepAll();
+    provenSlots = set.size();
     List<E> answers = new ArrayList<>(named.length);
     for (int slot : named) {
       set.markShown(slot);
