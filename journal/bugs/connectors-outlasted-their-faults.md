@@ -17,6 +17,7 @@ Test: `links.test.ts`, which stalls a link at each byte.
 
 After `user rotate --finish` the gateway logs out the connections of the old secret, and leaves them open. node-redis logs in only when it dials, so every call got `NOAUTH` for good.
 The client now treats `NOAUTH` as it does silence. Python already dropped such a connection. Test: `links.test.ts`.
+For stock clients, the gateway now closes a connection 10 s after such an error, unless it has logged in again or has a transaction under way. Test: `RevocationTest`.
 
 ## Node exited at a snapshot's rerun
 

@@ -87,6 +87,21 @@ class RevocationTest implements Accounts {
   }
 
   @Test
+  void aConnectionThatHasLostItsLoginIsClosedUnlessItLogsInAgain() {
+    Rig other = new Rig(rig);
+    other.ask("AUTH ada old");
+    List<Rig> both = List.of(rig, other);
+    both.forEach(each -> each.pass(Duration.ofMinutes(1)));
+    rights.clear();
+
+    assertThat(both).allSatisfy(each -> assertThat(each.ask("GET k")).startsWith("-NOAUTH"));
+    other.ask("AUTH ada new");
+    both.forEach(each -> each.pass(Duration.ofSeconds(10)));
+
+    assertThat(both).map(each -> each.channel.isOpen()).containsExactly(false, true);
+  }
+
+  @Test
   void aMultiThatWasToldToLogInHasBegunNothing() {
     assertThat(rig.ask("RESET", "MULTI")).contains("-NOAUTH");
     assertThat(rig.ask("AUTH ada old", "GET k")).isEqualTo("+OK|$-1|");
