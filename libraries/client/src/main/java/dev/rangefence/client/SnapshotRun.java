@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step that must wait for its turn reads its keys at once, into a set of its own. In its turn
  * it only has to prove those answers, which seldom takes a message. So steps travel side by side.
- * Steps that began together are proven together, or a key that keeps changing would cost each of them a
- * round trip and a review of the whole set.
+ * Steps that began together are proven together, or a key that keeps changing would cost each of
+ * them a round trip and a review of the whole set.
  */
 final class SnapshotRun implements Snapshot {
   private static final Failure CONTRADICTED =
@@ -253,12 +253,18 @@ final class SnapshotRun implements Snapshot {
     return begin(query(set, same -> show.get()), fresh);
   }
 
-  /** Proves the next step with those that began with it or have their answers, up to the first whose own read has failed. */
+  /**
+   * Proves the next step with those that began with it or have their answers, up to the first whose
+   * own read has failed.
+   */
   private <R> CompletableFuture<R> proveWaiting(Supplier<R> show) {
     List<Ahead> group;
     synchronized (this) {
       int began = waiting.get(0).provenSlots;
-      group = waiting.stream().takeWhile(each -> each.provenSlots == began || each.answers.isDone()).toList();
+      group =
+          waiting.stream()
+              .takeWhile(each -> each.provenSlots == began || each.answers.isDone())
+              .toList();
       waiting.subList(0, group.size()).clear();
     }
     return CompletableFuture.allOf(

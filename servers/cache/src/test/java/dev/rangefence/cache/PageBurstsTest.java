@@ -68,6 +68,6 @@ final class PageBurstsTest extends Story {
     letGo.run();
 
     assertThat(await(pages.getFirst()).text()).contains("kkkk");
-    assertThat(pagesFromMemory()).isLessThan(BURST / 2);
+    assertThat(await(pages.get(90)).text()).hasSizeLessThan(99).isEqualTo("OVERLOADED");
   }
 }

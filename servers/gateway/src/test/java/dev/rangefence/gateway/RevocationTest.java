@@ -97,6 +97,7 @@ class RevocationTest implements Accounts {
     assertThat(both).allSatisfy(each -> assertThat(each.ask("GET k")).startsWith("-NOAUTH"));
     other.ask("AUTH ada new");
     both.forEach(each -> each.pass(Duration.ofSeconds(10)));
+    both.forEach(Rig::replies);
 
     assertThat(both).map(each -> each.channel.isOpen()).containsExactly(false, true);
   }
