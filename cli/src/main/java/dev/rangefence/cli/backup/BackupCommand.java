@@ -77,7 +77,8 @@ public final class BackupCommand extends TargetedCommand {
           Exit.REFUSED,
           "this cluster has no storage groups. On PostgreSQL, use pg_dump: see backups.md");
     }
-    try (FileChannel _ = folder.lock()) {
+    try (FileChannel _ = folder.lock();
+        FileChannel _ = folder.announce()) {
       Draft draft = new Draft(folder, target.access().clusterId().orElseThrow());
       draft.dropDamagedParts();
       Manifest manifest = copyUntilWhole(draft);
@@ -88,7 +89,10 @@ public final class BackupCommand extends TargetedCommand {
     }
   }
 
-  /** The leading process may take a new instant, and this one then follows it. */
+  /**
+   * The leading process may take a new instant, and this one then follows it. Before its first, it
+   * may check files for hours.
+   */
   private void help(BackupFolder folder) throws IOException {
     Set<Long> tried = new HashSet<>();
     Duration waited = Duration.ZERO;
@@ -111,7 +115,7 @@ public final class BackupCommand extends TargetedCommand {
         }
       }
       Waiting.sleep(LOOKING_PAUSE);
-      waited = waited.plus(LOOKING_PAUSE);
+      waited = folder.isUnderWay() ? Duration.ZERO : waited.plus(LOOKING_PAUSE);
     }
     throw new CommandFailure(Exit.REFUSED, "there is no backup to join in " + folder);
   }

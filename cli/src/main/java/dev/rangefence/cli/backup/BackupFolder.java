@@ -24,6 +24,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -33,13 +34,16 @@ import java.util.function.Predicate;
 
 /**
  * Numbered backups, a folder each. A backup is whole once it has its manifest, which is written
- * last. Until then a draft names what is there, so that the next run need not fetch it again.
+ * last. Until then a draft, and the notes of the offered view, name what is there, so that the next
+ * run need not fetch it again.
  */
 final class BackupFolder {
   private static final String MANIFEST = "manifest.json";
   private static final String DRAFT = "draft.json";
   private static final String TICKET = "view.json";
   private static final String LOCK = "lock";
+  private static final String UNDER_WAY = "under-way.lock";
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final ObjectMapper JSON =
       JsonMapper.builder()
           .enable(
@@ -76,6 +80,22 @@ final class BackupFolder {
       throw new IOException("another backup is being written to " + root);
     }
     return lock;
+  }
+
+  /** Has {@link #isUnderWay} say so in other processes, until the result is closed. */
+  FileChannel announce() throws IOException {
+    FileChannel sign = FileChannel.open(root.resolve(UNDER_WAY), CREATE, WRITE);
+    sign.lock();
+    return sign;
+  }
+
+  /** It tries a lock of its own, since trying that of {@link #lock} could keep a backup out. */
+  boolean isUnderWay() throws IOException {
+    try (FileChannel sign = FileChannel.open(root.resolve(UNDER_WAY))) {
+      return sign.tryLock(0, 1, true) == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /** In rising order, whole or not. */
@@ -184,7 +204,13 @@ final class BackupFolder {
   }
 
   void finish(int number, Manifest manifest) throws IOException {
+    saveDraft(number, manifest); // The notes go next.
+    withdrawView(number);
     deleteLeftovers(number, manifest);
+    for (Manifest.Layer layer : manifest.layers()) {
+      checkSize(layer.keys());
+      checkSize(layer.values());
+    }
     write(number, MANIFEST, manifest);
     Files.deleteIfExists(folderOf(number).resolve(DRAFT));
   }
@@ -193,6 +219,8 @@ final class BackupFolder {
   void deleteLeftovers(int number, Manifest manifest) throws IOException {
     if (!Files.exists(folderOf(number))) {
       return;
+    } else if (isWhole(number)) {
+      throw new IOException("another process has finished backup " + number + " in " + root);
     }
     List<Path> needed =
         manifest.layers().stream()
@@ -200,21 +228,19 @@ final class BackupFolder {
             .map(file -> root.resolve(file.file()))
             .toList();
     for (Path file : Folders.list(folderOf(number))) {
-      if (file.toString().matches(".*\\.(keys|values|part)") && !needed.contains(file)) {
-        Files.delete(file);
+      if (file.toString().matches(".*\\.(keys|values|part|new)") && !needed.contains(file)) {
+        Files.deleteIfExists(file);
       }
     }
   }
 
-  /** The start of the names of a layer's files, which no earlier attempt has used. */
+  /**
+   * The start of the names of a layer's files. It is random, since a process that has lost its
+   * locks, as one that was cut off from a network's file system has, may still write under its own.
+   */
   String newLayerName(int number, int part) {
-    String name;
-    int attempt = 0;
-    do {
-      attempt++;
-      name = String.format(Locale.ROOT, "%06d/%03d-%d", number, part, attempt);
-    } while (Files.exists(root.resolve(name + ".keys")));
-    return name;
+    return String.format(
+        Locale.ROOT, "%06d/%03d-%d", number, part, RANDOM.nextLong(Long.MAX_VALUE));
   }
 
   Path resolve(String file) throws DamagedBackup {
@@ -283,7 +309,7 @@ final class BackupFolder {
   private void write(int number, String name, Object content) throws IOException {
     Path folder = folderOf(number);
     Folders.create(folder);
-    Path next = folder.resolve(name + ".new");
+    Path next = folder.resolve(name + "." + RANDOM.nextLong(Long.MAX_VALUE) + ".new");
     Folders.sync(Files.write(next, JSON.writeValueAsBytes(content)));
     Folders.sync(folder); // The layers' names must last before anything refers to them.
     Folders.rename(next, folder.resolve(name));

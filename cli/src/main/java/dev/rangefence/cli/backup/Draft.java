@@ -1,10 +1,11 @@
 package dev.rangefence.cli.backup;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.data.Share;
 import dev.rangefence.core.Interval;
+import dev.rangefence.store.backup.ClusterView;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,7 +13,6 @@ import java.util.Optional;
 
 /** A backup that is being written. Each part is as of some earlier instant. For any thread. */
 final class Draft {
-  private static final long SAVE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int CHECKING_THREADS = 8;
 
   final BackupFolder folder;
@@ -20,7 +20,6 @@ final class Draft {
   private final String cluster;
   private final List<Part> parts;
   private final BitSet copied = new BitSet();
-  private long savedNanos = System.nanoTime();
 
   /** Is the next backup in {@code folder}, or takes up the last if that is not whole. */
   Draft(BackupFolder folder, String cluster) throws IOException {
@@ -31,6 +30,22 @@ final class Draft {
     int last = numbers.isEmpty() ? 0 : numbers.getLast();
     number = last == 0 || folder.isWhole(last) ? last + 1 : last;
     parts = new ArrayList<>(baseOf(folder, numbers, cluster).parts());
+    takeNotesOfStoppedRun();
+  }
+
+  private void takeNotesOfStoppedRun() throws IOException {
+    try {
+      ClusterView.Ticket view = folder.offeredView(number).orElse(null);
+      if (view != null
+          && folder.draft(number).filter(it -> it.clusterId().equals(cluster)).isPresent()) {
+        for (int index = 0; index < parts.size(); index++) {
+          parts.set(index, folder.savedPart(number, view.id(), index).orElse(parts.get(index)));
+        }
+      }
+    } catch (DamagedBackup | JsonProcessingException damage) {
+      System.err.println(
+          "the notes of the stopped run are damaged, so some parts are copied again");
+    }
   }
 
   /**
@@ -68,14 +83,9 @@ final class Draft {
     return parts.get(index);
   }
 
-  synchronized void replace(int index, Part part) throws IOException {
+  synchronized void replace(int index, Part part) {
     parts.set(index, part);
-    long now = System.nanoTime();
     copied.set(index);
-    if (now - savedNanos > SAVE_NANOS) {
-      savedNanos = now;
-      folder.saveDraft(number, unfinished());
-    }
   }
 
   /** How many parts this run has copied at least once. */

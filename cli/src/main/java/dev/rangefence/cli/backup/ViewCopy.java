@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One process's work on one view. The process that opened the view <em>leads</em>: it alone writes
- * the draft and the manifest. Others may <em>help</em>, and leave it a note of each part.
+ * the draft and the manifest. Others may <em>help</em>. All leave a note of each part, for the
+ * leader and for the next run.
  *
  * <p>Whoever copies a part holds its file lock, which ends with the process. So the leader takes
  * over from a helper that has died, with no timer. A note names its view, so no part of another
@@ -67,8 +68,8 @@ final class ViewCopy implements Closeable {
       });
       progress.finish();
     } finally {
-      folder.withdrawView(number);
-      for (int index : taken) { // After a failure they are a base for the next view.
+      // After a failure they are a base for the next view.
+      for (int index = 0; index < PARTS; index++) {
         adopt(draft, index);
       }
     }
@@ -79,7 +80,11 @@ final class ViewCopy implements Closeable {
     if (adopt(draft, index)) {
       progress.leaveToOthers(1.0 / PARTS);
     } else {
-      draft.replace(index, copy(index, draft.part(index)));
+      Part part = copy(index, draft.part(index));
+      if (!part.equals(draft.part(index))) {
+        folder.savePart(number, ticket.id(), index, part);
+      }
+      draft.replace(index, part);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.rangefence.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.cli.backup.Manifest.Part;
@@ -11,6 +12,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
+import dev.rangefence.store.backup.ClusterView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,8 @@ class PartCopierTest {
           .sorted()
           .toList();
 
+  private static final ClusterView.Ticket VIEW = new ClusterView.Ticket(7, List.of());
+
   private final Random random = new Random(1);
   private final NavigableMap<Key, Stored> storage = new TreeMap<>();
   private BackupFolder folder;
@@ -44,6 +48,9 @@ class PartCopierTest {
       new PartCopier.Source() {
         @Override
         public Page keys(Cursor cursor) {
+          if (!Manifest.PARTS.getFirst().contains(cursor.interval().first())) {
+            throw new IllegalStateException("only the first part answers");
+          }
           List<Page.Entry> entries =
               (cursor.after() == null ? storage : storage.tailMap(cursor.after(), false))
                   .entrySet().stream()
@@ -137,6 +144,56 @@ class PartCopierTest {
 
     assertThat(folder.resolve(part.layers().getFirst().values().file())).exists();
     assertThat(folder.resolve(part.layers().getLast().values().file())).doesNotExist();
+  }
+
+  @Test
+  void theNextRunKeepsWhatAStoppedRunsHelperHadCopied() throws IOException {
+    folder.offerView(1, VIEW);
+    folder.savePart(1, VIEW.id(), 0, part);
+
+    assertThat(new Draft(folder, "another cluster").part(0)).isEqualTo(Part.EMPTY);
+    assertThatTheNextRunFetchesNothing();
+  }
+
+  @Test
+  void andWhatItHadCopiedItselfJustBefore() throws IOException {
+    Draft draft = new Draft(folder, "cluster");
+    draft.begin();
+    try (ViewCopy copy = new ViewCopy(folder, 1, VIEW, source)) {
+      assertThatThrownBy(() -> copy.lead(draft)).hasMessage("only the first part answers");
+    }
+
+    assertThatTheNextRunFetchesNothing();
+  }
+
+  private void assertThatTheNextRunFetchesNothing() throws IOException {
+    Draft next = new Draft(folder, "cluster");
+    next.dropDamagedParts();
+    next.begin();
+    part = next.part(0);
+    assertThat(copy()).isZero();
+  }
+
+  @Test
+  void aHelperThatHasLostItsLockEmptiesNoFinishedFile() throws IOException {
+    String chosen = folder.newLayerName(1, 0);
+    put(KEYS.getFirst());
+    copy();
+
+    new LayerWriter(folder, chosen).close();
+    assertThat(copy()).isZero();
+  }
+
+  @Test
+  void aLeaderThatHasLostItsLockDeletesNone() throws IOException {
+    Draft cutOff = new Draft(folder, "cluster");
+    Draft next = new Draft(folder, "cluster");
+    next.replace(0, part);
+    next.finish("later");
+
+    assertThatThrownBy(() -> cutOff.finish("earlier")).hasMessageContaining("has finished");
+    assertThatThrownBy(cutOff::begin).hasMessageContaining("has finished");
+    assertThat(copy()).isZero();
   }
 
   private void put(Key key) {
