@@ -7,6 +7,8 @@ import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
@@ -15,6 +17,7 @@ import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,17 @@ final class ClosedClusterTest extends Story {
         .extracting(reply -> ((Reply.Refused) await(reply)).cause())
         .containsOnly(Loading.CLOSED);
     assertThat(await(loader.get("k"))).isEqualTo("v");
+  }
+
+  @Test
+  void norDoesOneThatTakesALoadersNameWithoutTheAdminRight() {
+    loader.process.appearAs(
+        new Peer("simulated", Loading.CLIENT_NAME, Role.CLIENT, Set.of(Right.READ, Right.WRITE)));
+
+    assertThat(refusalOf(loader.put(Loading.MARKS.getFirst().toUtf8(), "opened")))
+        .isEqualTo(Refusal.FORBIDDEN);
+    assertThat(refusalOf(loader.put("k", "v"))).isEqualTo(Refusal.FORBIDDEN);
+    assertThat(refusalOf(loader.call(SCAN))).isEqualTo(Refusal.FORBIDDEN);
   }
 
   @Test

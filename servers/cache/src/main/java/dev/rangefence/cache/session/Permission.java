@@ -119,7 +119,7 @@ final class Permission {
 
   /** Why the request may not be answered now, or null. It logs a denial. */
   @Nullable Decline objectionTo(Request request) {
-    if (!allows(request)) {
+    if (!allows(request) || loadsWithoutTheRight(request)) {
       noteDenial(request);
       return FORBIDDEN;
     }
@@ -138,6 +138,11 @@ final class Permission {
   /** Whether the link's writes are allowed only while the cluster is closed (I9). */
   boolean isLoader() {
     return link.peer().name().equals(Loading.CLIENT_NAME);
+  }
+
+  /** Any client can take a loader's name, and a loader's writes can open the cluster. */
+  private boolean loadsWithoutTheRight(Request request) {
+    return isLoader() && touchesKeys(request) && !link.peer().may(Right.ADMIN);
   }
 
   /** No backup would have it. Gateways of 0.3.2 keep their marks there, and a loader its own. */
