@@ -28,6 +28,8 @@ begin
   end if;
   -- Only a warning tells of a commit whose wait for the standby was cancelled.
   perform set_config('client_min_messages', 'warning', true);
+  -- A policy must fail the call, and not hide a guard or a row from it.
+  perform set_config('row_security', 'off', true);
   -- Plans are kept, so none may scan a table that was small when it was made.
   perform set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true),
     set_config('plan_cache_mode', 'force_generic_plan', true);

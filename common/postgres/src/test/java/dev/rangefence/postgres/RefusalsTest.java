@@ -105,6 +105,7 @@ class RefusalsTest {
           REJECTED    | replica identity  | create publication p for all tables; alter table rangefence.objects replica identity nothing
           REJECTED    | permission denied | revoke insert on rangefence.objects from app
           REJECTED    | permission denied | revoke execute on procedure rangefence.write from app, public
+          REJECTED    | row-level security | alter table rangefence.guards enable row level security, force row level security
           REJECTED    | constraint "short" | alter table rangefence.objects add constraint short check (version % 2 = 1)
           REJECTED    | no +OK            | create constraint trigger t after update on rangefence.objects initially deferred for each row execute function fail('P0001')
           DISK_FULL   | SQLSTATE 53100    | create trigger t before update on rangefence.objects execute function fail('53100')
@@ -170,9 +171,6 @@ class RefusalsTest {
         "alter table rangefence.objects add check (value <> 'bad')",
         trigger + "fail('42501')",
         trigger + "skip()",
-        "alter table rangefence.objects enable row level security, force row level security;"
-            + " create policy p on rangefence.objects using (true)"
-            + " with check (value is distinct from 'bad')",
         ALLOWED + " initially deferred");
   }
 
