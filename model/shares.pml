@@ -2,23 +2,24 @@
  * A load in pieces, by runs that overlap or stop: the loaders' side of rule I9 of docs/internals/protocol.md.
  *
  * Two pieces have one key each. Two runs each load one piece, and then try to open the cluster.
- * An earlier run may have loaded the second piece.
- * With ONE_LOG storage is a database, which twice goes back to an earlier state, and then ends all
- * tokens. Otherwise one recovery gives up any keys and receipts, and writes the marks anew.
+ * An earlier run may have loaded the second piece. With TWO_SOURCES the runs' files may differ.
+ * With ONE_LOG storage is a database, which twice goes back to an earlier state, and repeats no
+ * version. Otherwise one recovery gives up any keys and receipts, and writes the marks anew.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
 typedef Storage {
-  bool key[2];
+  byte key[2];                /* its version, or 0 */
   byte receipt[2];            /* its version, or 0 */
-  byte seal[2];               /* the epoch that it names. 0 if it is none, or void by its token */
+  byte seal[2];               /* the epoch that it names, or 0 */
   byte mark                   /* the version of a mark other than the first */
 };
 
 Storage stored, earlier;
 byte epoch = 1;               /* the first mark's version */
-byte version = 1, token = 1;
+byte version = 1;
+byte named, origin[2];        /* the source in the marks, and the one that each key is from */
 bool lost, opened;
 
 inline copy(to, from) {
@@ -28,22 +29,23 @@ inline copy(to, from) {
 }
 
 inline giveUp(p) {
-  if :: stored.key[p] = false :: skip fi;
+  if :: stored.key[p] = 0 :: skip fi;
   if :: stored.receipt[p] = 0; stored.seal[p] = 0 :: skip fi
 }
 
 active proctype Loss() {
   atomic { if
-    :: version == 1 -> version++; stored.key[1] = true; stored.receipt[1] = version; stored.seal[1] = epoch
+    :: named == 0 -> version++; stored.key[1] = version; stored.receipt[1] = version; stored.seal[1] = epoch;
+       named = 1; origin[1] = 1
     :: skip
     fi };
 #ifdef ONE_LOG
   atomic { copy(earlier, stored) };
 end:
-  atomic { !opened -> copy(stored, earlier); token++; lost = true };
+  atomic { !opened -> copy(stored, earlier); lost = true };
   atomic { copy(earlier, stored) };
 end_again:
-  atomic { !opened -> copy(stored, earlier); token++ }
+  atomic { !opened -> copy(stored, earlier) }
 #else
 end:
   atomic { !opened -> giveUp(0); giveUp(1); epoch++; version++; stored.mark = version; lost = true }
@@ -62,10 +64,16 @@ end:
 #define whole (sealed(0) && sealed(1))
 #endif
 
-#ifdef BUG_SEAL_UNDER_ANY_TOKEN
-#define sameToken true
+#ifdef BUG_SEAL_OF_ANY_VERSION
+#define sameVersion true
 #else
-#define sameToken (token == stampToken)
+#define sameVersion (stored.key[p] == before)
+#endif
+
+#ifdef BUG_SOURCE_KNOWN_BY_FILE_NAMES
+#define isOwn true
+#else
+#define isOwn (named == source)
 #endif
 
 #ifdef BUG_OTHER_SEALS_WILL_DO
@@ -77,21 +85,31 @@ end:
 byte ended;
 
 active [2] proctype Run() {
-  byte p, seen, stamp, stampToken, tries, first[2];
+  byte p, seen, stamp, before, source = 1, tries, first[2];
   if :: p = 0 :: p = 1 fi;
+#ifdef TWO_SOURCES
+  if :: source = 2 :: skip fi;
+#endif
+  atomic { if :: named == 0 || isOwn -> named = source :: else -> goto over fi };
   atomic { if :: stored.receipt[p] == 0 -> version++; stored.receipt[p] = version :: else fi };
-  stored.key[p] = true;
+  atomic { if :: !stored.key[p] -> version++; stored.key[p] = version; origin[p] = source :: else fi;
+    before = stored.key[p] };
+sealing:
   atomic { seen = epoch; stamp = stored.receipt[p];
     if :: stamp == 0 || sealed(p) -> goto open :: else fi };
   atomic { if
-    :: stored.receipt[p] == stamp -> version++; stamp = version; stampToken = token;
+    :: stored.receipt[p] == stamp -> version++; stamp = version;
        stored.receipt[p] = stamp; stored.seal[p] = 0
     :: else -> goto open
     fi };
-  if :: stored.key[p] :: else -> goto over fi;
+  atomic { if
+    :: !stored.key[p] -> goto over
+    :: stored.key[p] && sameVersion
+    :: else -> before = stored.key[p]; goto sealing
+    fi };
   atomic { if
     :: stored.receipt[p] == stamp -> version++; stored.receipt[p] = version;
-       stored.seal[p] = (sameToken -> seen : 0)
+       stored.seal[p] = seen
     :: else
     fi };
 open:
@@ -109,7 +127,7 @@ end_tries:
 #endif
   if :: stamp > seen :: else -> goto open fi;
   atomic { if
-    :: stored.mark == stamp -> assert(stored.key[0] && stored.key[1]); opened = true
+    :: stored.mark == stamp -> assert(stored.key[0] && stored.key[1] && origin[0] == origin[1]); opened = true
     :: else -> goto open
     fi };
 over:

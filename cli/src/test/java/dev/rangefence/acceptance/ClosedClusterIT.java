@@ -19,9 +19,11 @@ import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.Loader;
 import dev.rangefence.load.ReadBack;
+import dev.rangefence.load.Versions;
 import dev.rangefence.node.PortClaim;
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,8 +43,9 @@ final class ClosedClusterIT {
       {"key": "bob", "value": "viewer"}
       """;
 
-  /** What 0.3.2 wrote to the marks, after which any source may go on. */
-  private static final String LAST_RELEASE = "unfinished";
+  /** What an import of those lines stores in the marks, as it did in 0.4.0. */
+  private static final String GRANTS_NAME =
+      "the 3 lines with hash e7ab754da062c1216cecbf416899ef111c1bb1b664fb990fff9255c9f50a9dd1";
 
   @AutoClose
   private final LocalCluster cluster =
@@ -74,7 +77,7 @@ final class ClosedClusterIT {
 
   @Test
   void itStaysClosedThroughARecoveryAndThenOpensForGood() {
-    try (RangefenceClient stalled = loadAda(LAST_RELEASE)) {
+    try (RangefenceClient stalled = loadAda(GRANTS_NAME)) {
       cli.run("backup", folder.resolve("half")).fails(3, "closed");
       cli.run("export", "--without-missing").fails(3, "closed");
       piping.run("import", "--if-absent", "--timeout", "1s").fails(3, "Nothing was written");
@@ -122,6 +125,17 @@ final class ClosedClusterIT {
     }
   }
 
+  /** Release 0.3.2 did not name the backup that it was restoring. */
+  @Test
+  void noImportTakesOverAnUnfinishedRestoreOfAnEarlierRelease() throws IOException {
+    loadAda("unfinished").close();
+    Path file = Files.writeString(folder.resolve("x"), "{\"key\": \"x\", \"value\": \"1\"}");
+
+    cli.run("import", file, file).fails(3, "no key was written");
+    piping.run("import").fails(3, "no key was written");
+    cli.run("get", "bob").fails(3, "closed");
+  }
+
   /** The loss takes the latest writes, as one that an operator accepts does. */
   @Test
   void aLossJustAfterTheKeysWereReadBackKeepsItClosed() {
@@ -130,15 +144,19 @@ final class ClosedClusterIT {
       written.add(ADA, EDITOR);
       Loader loader = new Loader(cluster.admin(), client, "a file", 1);
       loader.claim(0, "").join();
+      Versions versions = new Versions();
+      versions.add(client.get(ADA).version());
 
       loader
           .seal(
               0,
               "",
+              versions,
               () ->
                   ReadBack.requireExactly(client, List.of(Interval.ALL), written, Runnable::run)
                       .thenCompose(_ -> client.deleteAsync(ADA))
-                      .thenCompose(_ -> client.deleteAsync(Loader.receiptOf(0))))
+                      .thenCompose(_ -> client.deleteAsync(Loader.receiptOf(0)))
+                      .thenApply(_ -> versions))
           .join();
 
       assertThat(loader.openIfWhole().join()).containsExactly(0);

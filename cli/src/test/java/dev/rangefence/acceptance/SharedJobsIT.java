@@ -3,15 +3,22 @@ package dev.rangefence.acceptance;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.Copies;
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.load.Loader;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class SharedJobsIT {
   private static final int KEYS_PER_FILE = 300;
   private static final String VALUE = "allow-read.".repeat(400);
+  private static final String GRANT = "{\"key\": \"ada\", \"value\": \"editor\"}";
   private static final ClusterSpec SMALL =
       ClusterSpec.defaults()
           .withCount(Role.GATEWAY, 0)
@@ -79,8 +87,74 @@ final class SharedJobsIT {
     Path b = file("b", "{\"key\": \"both\", \"value\": \"deny\"}");
 
     cli.run("import", a, b).fails(4, "two files give the key", "both");
-    cli.run("import", a, file("b", "")).fails(4, "is being loaded from the 301 lines");
+    cli.run("import", a, file("b", "")).fails(3, "is being loaded from the 2 files");
     cli.run("get", "both").fails(3, "closed");
+  }
+
+  @Test
+  void aShareOfFilesThatWereMadeAgainDoesNotJoinTheFormerOnes() throws IOException {
+    Path a = file("a", GRANT);
+    Path b = file("b", "");
+    cli.ok("import", a, b, "--share=1/2");
+
+    cli.run("import", file("a", ""), b, "--share=2/2").fails(3, "no key was written");
+    Files.delete(a);
+    cli.run("import", a, b, "--share=2/2").fails(2, "Each share reads all the files");
+    cli.run("get", "ada").fails(3, "closed");
+  }
+
+  @Test
+  void filesWithOneLastNameAreToldApart() throws IOException {
+    Path eu =
+        Files.move(file("a", ""), Files.createDirectory(folder.resolve("eu")).resolve("part"));
+    Path us =
+        Files.move(file("b", ""), Files.createDirectory(folder.resolve("us")).resolve("part"));
+    cli.ok("import", eu, us, "--share=1/2");
+
+    cli.run("import", us, eu, "--share=2/2").fails(3, "no key was written");
+    cli.ok("import", eu, us, "--share=2/2");
+    assertThat(exportOf(cli)).hasSize(2 * KEYS_PER_FILE);
+  }
+
+  /** The test stores the marks and the receipt that release 0.4.0 did. */
+  @Test
+  void aLoadOfAnEarlierReleaseGoesOnOnlyWithThePiecesThatItBegan() throws IOException {
+    cluster.admin().create(true).join();
+    try (RangefenceClient client =
+        cluster
+            .clientBuilder()
+            .name(Loading.CLIENT_NAME)
+            .copies(Copies.NONE)
+            .readTimeout(Duration.ofMinutes(1))
+            .writeTimeout(Duration.ofMinutes(1))
+            .build()) {
+      String source = "the 2 files whose names have the hash " + DigestUtils.sha256Hex("a/b");
+      Loader earlier = new Loader(cluster.admin(), client, source, 2);
+      earlier.begin().join();
+      earlier
+          .claim(0, "the 1 lines with hash " + DigestUtils.sha256Hex("\0\0\0\3\0\0\0\6adaeditor"))
+          .join();
+    }
+    Path b = file("b", "");
+
+    cli.run("import", file("a", ""), b, "--share=2/2").fails(3, "no key was written");
+    cli.ok("import", Files.writeString(folder.resolve("a"), GRANT), b);
+    assertThat(exportOf(cli)).hasSize(1 + KEYS_PER_FILE);
+  }
+
+  /** The test holds the lock of a first process that is checking the earlier backup. */
+  @Test
+  void aHelperWaitsForAsLongAsTheFirstProcessRuns() throws IOException, InterruptedException {
+    cluster.found();
+    Process helper;
+    try (RandomAccessFile sign =
+        new RandomAccessFile(folder.resolve("under-way.lock").toFile(), "rw")) {
+      sign.getChannel().lock();
+      helper = cli.builder("backup", folder, "--join", "--timeout=1s").start();
+      assertThat(helper.waitFor(Duration.ofSeconds(8))).as("has given up").isFalse();
+    }
+
+    assertThat(helper.waitFor()).isEqualTo(3);
   }
 
   private Path file(String name, String lastLine) throws IOException {

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -170,10 +172,7 @@ public final class RestoreCommand extends TargetedCommand {
         CHECKING_THREADS,
         index -> {
           Part part = manifest.parts().get(index);
-          for (Layer layer : part.layers()) {
-            folder.checkContent(layer.keys());
-            folder.checkContent(layer.values());
-          }
+          checkContent(folder, part);
           long keys = 0;
           long bytes = 0;
           try (PartReader reader = new PartReader(folder, part.layers())) {
@@ -201,12 +200,10 @@ public final class RestoreCommand extends TargetedCommand {
     }
     requireNoDoubtOfChoice(folder, number, manifest);
     check(folder, manifest);
-    String source =
-        "the backup of cluster %s as of %s".formatted(manifest.clusterId(), manifest.instant());
     if (!Load.run(
         target,
         timeout,
-        new Load.Plan(source, Manifest.PARTS.size(), share, compression),
+        planOf(manifest),
         new Progress("restored", ownKeys(manifest)),
         (load, index) -> write(folder, manifest.parts().get(index), load, index))) {
       return false;
@@ -219,11 +216,31 @@ public final class RestoreCommand extends TargetedCommand {
     return true;
   }
 
+  /** Two backups may be of one second. 0.4.0 stored no more than that, and 0.3.2 "unfinished". */
+  private Load.Plan planOf(Manifest manifest) {
+    String when =
+        "the backup of cluster %s as of %s".formatted(manifest.clusterId(), manifest.instant());
+    List<String> hashes = manifest.parts().stream().map(Part::hash).toList();
+    return new Load.Plan(
+        when + " with the hash " + DigestUtils.sha256Hex(String.join("", hashes)),
+        Set.of(when, "unfinished"),
+        index -> "a backup whose part %d has the hash %s".formatted(index, hashes.get(index)),
+        hashes.size(),
+        share,
+        compression);
+  }
+
+  private static void checkContent(BackupFolder folder, Part part) throws IOException {
+    for (Layer layer : part.layers()) {
+      folder.checkContent(layer.keys());
+      folder.checkContent(layer.values());
+    }
+  }
+
   private static void write(BackupFolder folder, Part part, Load load, int index)
       throws IOException {
     load.piece(
         index,
-        "a backup whose part %d has the hash %s".formatted(index, part.hash()),
         part.keys(),
         Manifest.PARTS.get(index),
         taker -> {
@@ -232,6 +249,7 @@ public final class RestoreCommand extends TargetedCommand {
               taker.accept(entry.key(), reader.valueOf(entry));
             }
           }
+          checkContent(folder, part); // The read-back compares only with what was just read.
         });
   }
 }

@@ -7,7 +7,6 @@ final class ExportMarks {
   private long lines;
   private long promised;
   private int open;
-  private boolean afterUnmarked;
   private boolean lacksStart;
   private boolean stray;
 
@@ -17,14 +16,12 @@ final class ExportMarks {
       open++;
     } else if (Line.END.equals(line.export())) {
       Long keys = line.keys();
-      // Release 0.2.0 marked an export's only line as its end.
-      lacksStart |= open == 0 && (afterUnmarked || keys != null);
+      lacksStart |= open == 0;
       open = Math.max(0, open - 1);
       promised += keys == null ? 0 : keys;
     } else if (line.export() == null && line.version() != null && open == 0) {
       stray = true;
     }
-    afterUnmarked = line.export() == null;
   }
 
   /** What is wrong with the input, once all of it has been noted. */

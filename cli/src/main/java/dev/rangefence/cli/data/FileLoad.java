@@ -3,96 +3,66 @@ package dev.rangefence.cli.data;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.cli.common.Target;
-import dev.rangefence.cli.data.ImportFile.Summary;
-import dev.rangefence.cli.data.LineReader.Entry;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
-import dev.rangefence.core.Key;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.apache.commons.codec.digest.DigestUtils;
-import org.jspecify.annotations.Nullable;
 
 /** Founds a cluster from files, each of which is one piece of a {@link Load}. */
 final class FileLoad {
+  private static final int THREADS = Runtime.getRuntime().availableProcessors();
+
   private final List<ImportFile> files;
   private final Share share;
-  private final Map<Integer, Summary> checked = new ConcurrentHashMap<>();
+  private final Map<Integer, CheckedFile> checked = new ConcurrentHashMap<>();
+  private final String source;
 
-  /** Checks the files of this share. It never opens the others. */
+  /** The check comes first: a file that changes before it is hashed then gives no key. */
   FileLoad(List<ImportFile> files, Share share) throws IOException {
     this.files = files;
     this.share = share;
     share.forEach(
-        files.size(),
-        Runtime.getRuntime().availableProcessors(),
-        piece ->
-            checked.put(piece, files.get(piece).summarize(_ -> {}, ImportFile.NOTHING_WRITTEN)));
+        files.size(), THREADS, piece -> checked.put(piece, new CheckedFile(files.get(piece))));
+    source = files.size() == 1 ? nameOf(0) : nameOfAll();
   }
 
   void run(Target target, Duration timeout, boolean compression) {
-    long total = checked.values().stream().mapToLong(Summary::entries).sum();
+    long total = checked.values().stream().mapToLong(CheckedFile::entries).sum();
     Load.run(
         target,
         timeout,
-        new Load.Plan(source(), files.size(), share, compression),
+        new Load.Plan(source, Set.of(formerName()), this::nameOf, files.size(), share, compression),
         new Progress("imported", total),
         this::write);
   }
 
-  /** Shares that list the files in different orders would leave some out. */
-  private String source() {
-    if (files.size() == 1) {
-      return String.valueOf(checked.get(0));
-    }
+  /** Only the other shares' files can tell a share that its own belong with those that are in. */
+  private String nameOfAll() throws IOException {
+    String[] hashes = new String[files.size()];
+    Share.ALL.forEach(files.size(), THREADS, piece -> hashes[piece] = files.get(piece).hash());
+    return "the %d files whose contents have the hash %s"
+        .formatted(files.size(), DigestUtils.sha256Hex(String.join("", hashes)));
+  }
+
+  /** What 0.4.0 stored in the marks. */
+  private String formerName() {
     List<String> names = files.stream().map(file -> new File(file.name()).getName()).toList();
     return "the %d files whose names have the hash %s"
         .formatted(files.size(), DigestUtils.sha256Hex(String.join("/", names)));
   }
 
-  private void write(Load load, int piece) throws IOException {
-    Summary summary = requireNonNull(checked.get(piece));
-    Interval positions = files.size() == 1 ? Interval.ALL : null;
-    load.piece(
-        piece,
-        summary.toString(),
-        summary.entries(),
-        positions,
-        new LastValues(files.get(piece), summary));
+  private String nameOf(int piece) throws IOException {
+    CheckedFile own = checked.get(piece);
+    return (own == null ? new CheckedFile(files.get(piece)) : own).name();
   }
 
-  /** Each key of a file with its last value, if the file is still as it was checked. */
-  private static final class LastValues implements Load.Keys {
-    private final ImportFile file;
-    private final Summary checked;
-    private @Nullable Predicate<Entry> isLast;
-
-    LastValues(ImportFile file, Summary checked) {
-      this.file = file;
-      this.checked = checked;
-    }
-
-    @Override
-    public void giveTo(BiConsumer<Key, Bytes> taker) throws IOException {
-      Predicate<Entry> counts =
-          isLast == null ? file.lastLines(checked.entries(), file.changed()) : isLast;
-      isLast = counts;
-      Consumer<Entry> give =
-          entry -> {
-            if (counts.test(entry)) {
-              taker.accept(entry.key(), entry.value());
-            }
-          };
-      if (!file.summarize(give, file.changed()).equals(checked)) {
-        throw new IOException(file.changed());
-      }
-    }
+  private void write(Load load, int piece) throws IOException {
+    CheckedFile file = requireNonNull(checked.get(piece));
+    load.piece(piece, file.entries(), files.size() == 1 ? Interval.ALL : null, file);
   }
 }

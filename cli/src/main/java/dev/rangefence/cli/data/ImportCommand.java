@@ -18,6 +18,7 @@ import dev.rangefence.launcher.Exit;
 import dev.rangefence.load.Loader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -126,9 +127,13 @@ public final class ImportCommand extends TargetedCommand {
       throw new IllegalArgumentException(
           "give at most " + Loader.MAX_PIECES + " files, and at least one for each share");
     }
-    for (int piece : share.pieces(paths.size())) {
-      if (!isRegular(paths.get(piece))) {
-        throw new IllegalArgumentException(paths.get(piece) + " is not a file. " + NOTHING_WRITTEN);
+    for (Path path : paths) {
+      if (!isRegular(path)) {
+        String why =
+            share.equals(Share.ALL)
+                ? ""
+                : "Each share reads all the files, to tell that they are one source. ";
+        throw new IllegalArgumentException(path + " is not a file. " + why + NOTHING_WRITTEN);
       }
     }
     load(paths.stream().map(this::input).toList());
@@ -191,7 +196,7 @@ public final class ImportCommand extends TargetedCommand {
       long entries = write(input, total, counts, receipts);
       try {
         receipts.requireKept(client());
-      } catch (WriteException | IOException e) {
+      } catch (WriteException | IOException | UncheckedIOException e) {
         throw new CommandFailure(
             Exit.UNKNOWN,
             "every write has ended, but it is unknown whether storage still has them all: "
@@ -226,7 +231,9 @@ public final class ImportCommand extends TargetedCommand {
     } catch (RuntimeException | IOException e) {
       // A write that fails while the writer closes matters more than the bad line that closed it.
       if (failure == null && e instanceof IllegalArgumentException wrongInput) {
-        throw wrongInput;
+        throw begun
+            ? new CommandFailure(Exit.UNKNOWN, String.valueOf(e.getMessage()), e)
+            : wrongInput;
       }
       if (!begun && e.getCause() instanceof RefusedException) {
         throw new CommandFailure(Exit.REFUSED, failure + ". " + NOTHING_WRITTEN, e);

@@ -1,11 +1,9 @@
 package dev.rangefence.cli.data;
 
 import dev.rangefence.cli.data.LineReader.Entry;
-import dev.rangefence.load.Contents;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -21,14 +19,6 @@ record ImportFile(String name, Opener opener, boolean partial) {
   /** Opens the input from its start. */
   interface Opener {
     InputStream open() throws IOException;
-  }
-
-  /** The same for two files only if they have the same entries. */
-  record Summary(long entries, String hash) {
-    @Override
-    public String toString() {
-      return "the %d lines with hash %s".formatted(entries, hash);
-    }
   }
 
   /** Returns the number of entries. */
@@ -47,11 +37,11 @@ record ImportFile(String name, Opener opener, boolean partial) {
     }
   }
 
-  Summary summarize(Consumer<Entry> taker, String stateIfWrong) throws IOException {
-    MessageDigest digest = DigestUtils.getSha256Digest();
-    long entries =
-        read(taker.andThen(it -> Contents.update(digest, it.key(), it.value())), stateIfWrong);
-    return new Summary(entries, HexFormat.of().formatHex(digest.digest()));
+  /** Of its bytes, which is far quicker than to parse them. */
+  String hash() throws IOException {
+    try (InputStream in = new BufferedInputStream(opener.open(), 1 << 18)) {
+      return DigestUtils.sha256Hex(in);
+    }
   }
 
   /** A run that stops then leaves no value that the file replaces, for the next one to keep. */

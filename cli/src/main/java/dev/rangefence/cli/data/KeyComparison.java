@@ -5,6 +5,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
+import dev.rangefence.load.Versions;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -20,13 +21,14 @@ final class KeyComparison {
 
   private final Function<List<Key>, List<Versioned>> cluster;
   private final Map<Key, Bytes> expected = new LinkedHashMap<>();
+  private final Versions versions = new Versions();
   private long bytes;
 
   private KeyComparison(Function<List<Key>, List<Versioned>> cluster) {
     this.cluster = cluster;
   }
 
-  static void requireStored(Load.Keys keys, Function<List<Key>, List<Versioned>> cluster) {
+  static Versions requireStored(Load.Keys keys, Function<List<Key>, List<Versioned>> cluster) {
     KeyComparison comparison = new KeyComparison(cluster);
     try {
       keys.giveTo(comparison::add);
@@ -34,6 +36,7 @@ final class KeyComparison {
       throw new CompletionException(e);
     }
     comparison.compare();
+    return comparison.versions;
   }
 
   private void add(Key key, Bytes value) {
@@ -56,6 +59,7 @@ final class KeyComparison {
             "two files give the key %s different values, so the cluster stays closed. Remove one, and start again on empty nodes"
                 .formatted(key));
       }
+      versions.add(stored.version());
     });
     expected.clear();
     bytes = 0;

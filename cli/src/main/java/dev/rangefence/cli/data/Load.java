@@ -7,20 +7,27 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
+import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Causes;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.Loader;
 import dev.rangefence.load.ReadBack;
+import dev.rangefence.load.Versions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
@@ -45,6 +52,7 @@ public final class Load {
 
   private final RangefenceClient client;
   private final Loader loader;
+  private final Plan plan;
   private final Progress progress;
   private final int threads;
 
@@ -52,8 +60,20 @@ public final class Load {
    * What is to be loaded.
    *
    * @param source see {@link Loader#Loader}
+   * @param formerNames what earlier releases called it. They gave other sources the same names.
    */
-  public record Plan(String source, int pieces, Share share, boolean compression) {}
+  public record Plan(
+      String source,
+      Set<String> formerNames,
+      Names names,
+      int pieces,
+      Share share,
+      boolean compression) {}
+
+  /** Names any share's piece. A name is the same in two runs only if the keys and values are. */
+  public interface Names {
+    String of(int piece) throws IOException;
+  }
 
   /** Calls {@link Load#piece} for the piece of this number. */
   public interface Filler {
@@ -68,6 +88,7 @@ public final class Load {
   private Load(Target target, Duration timeout, Plan plan, Progress progress) {
     this.client = client(target, timeout, plan.compression());
     this.loader = new Loader(target.admin(), client, plan.source(), plan.pieces());
+    this.plan = plan;
     this.progress = progress;
     int wanted = PIECES_PER_GROUP * target.storage().overview().join().groups().size();
     this.threads =
@@ -83,18 +104,23 @@ public final class Load {
   /** Says whether applications are now answered. If not, only other shares' pieces are missing. */
   public static boolean run(
       Target target, Duration timeout, Plan plan, Progress progress, Filler filler) {
+    boolean founded = target.admin().isCreated().join();
     target.admin().create(true).join();
-    Load load = new Load(target, timeout, plan, progress);
+    Load load;
     try {
-      load.insist(load.loader::begin);
-    } catch (CompletionException e) {
-      throw new CommandFailure(
-          Exit.REFUSED, "no key was written: " + ClusterAccess.messageOf(e), e);
+      load = new Load(target, timeout, plan, progress);
+      load.begin();
+    } catch (IOException | RuntimeException e) {
+      if (founded && isLasting(e)) {
+        throw new CommandFailure(
+            Exit.REFUSED, "no key was written: " + ClusterAccess.messageOf(e), e);
+      }
+      throw unfinished(target, e);
     }
     try {
       plan.share().forEach(plan.pieces(), load.threads, piece -> filler.fill(load, piece));
       progress.finish();
-      return load.openIfWhole(plan);
+      return load.openIfWhole();
     } catch (CommandFailure explained) {
       throw explained;
     } catch (IOException | RuntimeException e) {
@@ -102,7 +128,23 @@ public final class Load {
     }
   }
 
-  private boolean openIfWhole(Plan plan) throws IOException {
+  /** An earlier release's load is this one's only if every piece that it has begun is. */
+  private void begin() throws IOException {
+    Loader.Begun begun = insist(loader::begun);
+    if (Collections.disjoint(begun.sources(), plan.formerNames())) {
+      insist(loader::begin);
+      return;
+    }
+    for (Map.Entry<Integer, String> theirs : begun.pieces().entrySet()) {
+      String ours = plan.names().of(theirs.getKey());
+      if (!ours.equals(theirs.getValue())) {
+        Loader.stopFor(theirs.getValue(), ours).join();
+      }
+    }
+    insist(() -> loader.begin(plan.formerNames()));
+  }
+
+  private boolean openIfWhole() throws IOException {
     List<Integer> left = insist(loader::openIfWhole);
     Share own = plan.share();
     List<Share> shares =
@@ -125,36 +167,56 @@ public final class Load {
   /**
    * Writes a piece and reads it back, unless an earlier run has.
    *
-   * @param name is the same in two runs of a source only if the keys and values are
    * @param positions where it has every key, or null if its keys lie among other pieces'
    */
-  public void piece(int number, String name, long size, @Nullable Interval positions, Keys keys)
+  public void piece(int number, long size, @Nullable Interval positions, Keys keys)
       throws IOException {
+    String name = plan.names().of(number);
     if (!insist(() -> loader.claim(number, name))) {
       progress.skip(size);
       return;
     }
     Contents written = new Contents();
+    Versions versions = new Versions();
     try (BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
       keys.giveTo((key, value) -> {
         if (positions != null) {
           written.add(key, value);
         }
-        writer.put(key, value, Condition.ifAbsent(), _ -> progress.add(value.length()));
+        writer.put(
+            key,
+            value,
+            Condition.ifAbsent(),
+            outcome -> {
+              versions.add(versionAfter(outcome));
+              progress.add(value.length());
+            });
       });
     }
     insist(() ->
         loader.seal(
-            number, name, () -> positions == null ? compare(keys) : scan(positions, written)));
+            number,
+            name,
+            versions,
+            () -> positions == null ? compare(keys) : scan(positions, written)));
   }
 
-  private CompletableFuture<Void> scan(Interval positions, Contents written) {
+  /** One that is not known costs a second read-back. */
+  private static Version versionAfter(WriteOutcome outcome) {
+    return switch (outcome) {
+      case WriteOutcome.Committed done -> done.version();
+      case WriteOutcome.Conflict other -> other.current();
+      case WriteOutcome.Refused _, WriteOutcome.Unknown _ -> Version.ABSENT;
+    };
+  }
+
+  private CompletableFuture<Versions> scan(Interval positions, Contents written) {
     List<Interval> parts = positions.divide(positions.equals(Interval.ALL) ? threads : 1);
     return ReadBack.requireExactly(client, parts, written, ForkJoinPool.commonPool());
   }
 
-  private CompletableFuture<Void> compare(Keys keys) {
-    return CompletableFuture.runAsync(
+  private CompletableFuture<Versions> compare(Keys keys) {
+    return CompletableFuture.supplyAsync(
         () -> KeyComparison.requireStored(keys, some -> insist(() -> client.getAllAsync(some))),
         Thread.ofPlatform().daemon()::start);
   }
@@ -182,15 +244,28 @@ public final class Load {
     if (!target.admin().isClosed().join()) {
       return false;
     }
+    RangefenceClient client = client(target, timeout, false);
+    client
+        .getAllAsync(Loading.MARKS)
+        .join(); // A user who may not load is refused here, for certain.
     try {
-      Loader.open(target.admin(), client(target, timeout, false)).join();
+      Loader.open(target.admin(), client).join();
       return true;
     } catch (CompletionException e) {
-      throw unfinished(target, e);
+      throw new CommandFailure(
+          Exit.UNKNOWN,
+          ClusterAccess.messageOf(e)
+              + ". The cluster may still open with the keys that it has: run this again to be sure",
+          e);
     }
   }
 
+  private static boolean isLasting(Exception failure) {
+    return Causes.unwrap(failure) instanceof Loader.Stopped stopped && stopped.isLasting();
+  }
+
   private static CommandFailure unfinished(Target target, Exception cause) {
+    String remedy = isLasting(cause) ? "" : ": run this again to go on";
     String state =
         target
             .admin()
@@ -198,7 +273,7 @@ public final class Load {
             .isClosed()
             .thenApply(closed ->
                 closed
-                    ? "The cluster stays closed: run this again to go on"
+                    ? "The cluster stays closed" + remedy
                     : "The cluster is open, as a load has ended or was abandoned: do not load it"
                         + " again")
             .exceptionally(

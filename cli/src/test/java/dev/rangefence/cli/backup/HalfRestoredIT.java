@@ -3,9 +3,11 @@ package dev.rangefence.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.acceptance.Cli;
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A constraint in PostgreSQL stops the restore, so that no race decides where. */
 class HalfRestoredIT {
@@ -85,6 +89,37 @@ class HalfRestoredIT {
 
     cli.ok("restore", backups, "--resume");
     assertThat(cli.ok("get", "{deny}ada").out()).isEqualTo("yes");
+  }
+
+  /** The names are those that releases 0.3.2 and 0.4.0 stored. */
+  @ParameterizedTest
+  @ValueSource(strings = {"unfinished", "the backup of cluster lost as of 2026-01-01T00:00:00Z"})
+  void oneThatAnEarlierReleaseBeganIsFinished(String name) {
+    stopHalfway();
+    try (RangefenceClient client = cluster.clientBuilder().name(Loading.CLIENT_NAME).build()) {
+      Loading.MARKS.forEach(mark -> client.putAsync(mark, Bytes.utf8(name)).join());
+    }
+
+    cli.ok("restore", backups);
+    assertThat(cli.ok("get", "{deny}ada").out()).isEqualTo("yes");
+  }
+
+  @Test
+  void anotherBackupOfTheSameSecondIsAnotherSource() throws IOException {
+    Draft empty = new Draft(new BackupFolder(backups), "lost");
+    empty.begin();
+    empty.finish("2026-01-01T00:00:00Z");
+    cli.ok("restore", backups, "--number=2", "--share=1/2");
+
+    cli.run("restore", backups, "--number=1", "--share=2/2").fails(3, "no key was written");
+    cli.run("get", "{deny}ada").fails(3, "closed");
+  }
+
+  @Test
+  void aRunThatHasFoundedTheClusterDoesNotSayThatNothingChanged() {
+    database.sql("alter table rangefence.objects add check (value is null)");
+
+    cli.run("restore", backups, "--timeout", "5s").fails(4, "stays closed");
   }
 
   @Test

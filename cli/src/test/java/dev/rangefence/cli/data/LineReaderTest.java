@@ -144,10 +144,12 @@ class LineReaderTest {
     }
   }
 
-  /** Release 0.2.0 marked an export's only line as its end. */
+  /** Release 0.3.0 did not count an export's keys in its last line. */
   @Test
-  void anEarlierReleasesExportIsRefusedOnlyWithoutItsStart() throws IOException {
-    assertThat(read((marked(Line.END) + marked(Line.END)).getBytes(UTF_8))).hasSize(2);
+  void anEarlierReleasesExportIsRefusedWithoutItsStart() throws IOException {
+    assertThat(read((marked(Line.BEGIN) + marked(Line.END)).getBytes(UTF_8))).hasSize(2);
+    assertThatThrownBy(() -> read(marked(Line.END).getBytes(UTF_8)))
+        .hasMessageContaining("first lines");
     assertThatThrownBy(() -> read((GOOD + marked(Line.END)).getBytes(UTF_8)))
         .hasMessageContaining("first lines");
   }

@@ -16,6 +16,7 @@ import dev.rangefence.core.link.Role;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +52,14 @@ class OvertakenImportIT {
     cli.run("import", file)
         .fails(3, "is open", "--if-absent", "--overwrite", "Nothing was written");
     cli.run("get", "fay").exits(1);
+  }
+
+  @Test
+  void aPipeWithABadLineDoesNotSayThatNothingChanged() {
+    byte[] lines = (GRANT.formatted("gus") + "nonsense").getBytes(StandardCharsets.UTF_8);
+
+    cli.reading(lines).run("import", "--overwrite").fails(4, "line 2", "lines before that are in");
+    assertThat(cli.ok("get", "gus").out()).isEqualTo("editor");
   }
 
   @Test

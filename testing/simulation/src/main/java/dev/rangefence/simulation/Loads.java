@@ -20,6 +20,7 @@ import dev.rangefence.linked.SimLinked;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.Loader;
 import dev.rangefence.load.ReadBack;
+import dev.rangefence.load.Versions;
 import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -200,29 +201,33 @@ public final class Loads {
   private CompletableFuture<Void> load(Loader loader, List<Key> keys, int piece, Key sleepsAt) {
     Interval positions = PIECES.get(piece);
     Contents written = new Contents();
+    Versions versions = new Versions();
     CompletableFuture<?> run = completedFuture(null);
     for (Key key : keys) {
       if (positions.contains(key.position())) {
         written.add(key, VALUE);
         run =
             run.thenCompose(_ -> key.equals(sleepsAt) ? sleep() : dawdle())
-                .thenCompose(_ -> put(key));
+                .thenCompose(_ -> put(key, versions));
       }
     }
     return run.thenCompose(_ ->
             loader.seal(
                 piece,
                 "",
+                versions,
                 () -> ReadBack.requireExactly(loading, List.of(positions), written, Runnable::run)))
         .thenAccept(_ -> {});
   }
 
-  private CompletableFuture<?> put(Key key) {
+  private CompletableFuture<?> put(Key key, Versions versions) {
     return loading
         .write(key, VALUE, Condition.ifAbsent())
         .thenAccept(outcome -> {
           if (outcome instanceof WriteOutcome.Refused || outcome instanceof WriteOutcome.Unknown) {
             throw new IllegalStateException("the run stops: " + outcome);
+          } else if (outcome instanceof WriteOutcome.Committed done) {
+            versions.add(done.version());
           }
         });
   }

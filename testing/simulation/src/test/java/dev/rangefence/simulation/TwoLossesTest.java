@@ -14,6 +14,8 @@ import dev.rangefence.core.Key;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.Loader;
 import dev.rangefence.load.ReadBack;
+import dev.rangefence.load.Versions;
+import dev.rangefence.mutation.Mutant;
 import dev.rangefence.testkit.SimWorld;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -21,13 +23,14 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A database loses a piece's key, another run writes it again, and it is lost once more (I9). */
-class TwoLossesTest {
+public final class TwoLossesTest {
   private static final Key KEY = Key.of("door");
   private static final Bytes VALUE = Bytes.utf8("locked");
 
@@ -36,6 +39,7 @@ class TwoLossesTest {
   /** The answers that the run under test has yet to be given. */
   private final Queue<CompletableFuture<Void>> held = new ArrayDeque<>();
 
+  private final Versions first = new Versions();
   private boolean holding = true;
   private DatabaseCluster cluster;
   private RangefenceClient client;
@@ -50,7 +54,7 @@ class TwoLossesTest {
     world.runFor(ofSeconds(10));
     world.await(loader.begin());
     world.await(loader.claim(0, ""));
-    world.await(client.putAsync(KEY, VALUE));
+    first.add(world.await(client.putAsync(KEY, VALUE)));
   }
 
   @AfterEach
@@ -60,28 +64,54 @@ class TwoLossesTest {
 
   @Test
   void aSealDoesNotOutliveTheKeysThatWereReadBack() {
+    sealBetweenTwoLosses();
+  }
+
+  private void sealBetweenTwoLosses() {
     loseTheKey();
     var sealed =
-        loader.seal(0, "", () -> hold(completedFuture(null)).thenCompose(_ -> hold(readBack())));
+        loader.seal(
+            0, "", first, () -> hold(completedFuture(null)).thenCompose(_ -> hold(readBack())));
     beforeTheNextAnswer(() -> world.await(client.putAsync(KEY, VALUE)));
     beforeTheNextAnswer(this::loseTheKey);
     holding = false;
 
     world.runUntil(sealed::isDone, ofSeconds(10));
-    assertThat(world.await(loader.openIfWhole())).containsExactly(0);
+    assertThat(world.await(loader.openIfWhole())).as("unsealed pieces").containsExactly(0);
     assertThatThrownBy(sealed::join).hasCauseInstanceOf(Loader.Stopped.class);
   }
 
   @Test
+  void withVersionsUncomparedItDoes(@TempDir Path disk) {
+    Mutant mutant = new Mutant("load.Versions", "matches", Mutant::returnTrue);
+
+    assertThat(mutant.failureOf(TwoLossesTest.class, disk)).contains("unsealed pieces");
+  }
+
+  /** Runs the story of the seal, for other class loaders. */
+  public static @Nullable String failureOf(Path disk) {
+    TwoLossesTest story = new TwoLossesTest();
+    story.writeTheKey(disk);
+    try {
+      story.sealBetweenTwoLosses();
+      return null;
+    } catch (AssertionError failure) {
+      return failure.toString();
+    } finally {
+      story.stop();
+    }
+  }
+
+  @Test
   void theOpeningDoesNotOutliveTheSealsThatWereSeen() {
-    world.await(loader.seal(0, "", this::readBack));
+    world.await(loader.seal(0, "", first, this::readBack));
     var left = new Loader(cluster.admin, withHeldReads(), "a file", 1).openIfWhole();
     CompletableFuture<Void> firstLook = afterTheNextRead();
     loseTheKey();
     firstLook.complete(null);
     beforeTheNextAnswer(() -> {
       world.await(client.putAsync(KEY, VALUE));
-      world.await(loader.seal(0, "", this::readBack));
+      world.await(loader.seal(0, "", first, this::readBack));
     });
     beforeTheNextAnswer(() -> {
       loseTheKey();
@@ -93,14 +123,15 @@ class TwoLossesTest {
   }
 
   @Test
-  void aMoveDuringTheReadBackCostsOnlyAnother() {
+  void aMoveDuringTheReadBackCostsNothing() {
     long position = Loader.receiptOf(0).position();
     String owner = world.await(cluster.admin.locate(position)).owner();
     String other = cluster.caches.get(cluster.caches.getFirst().equals(owner) ? 1 : 0);
-    var sealed = loader.seal(0, "", () -> hold(readBack()));
+    var sealed = loader.seal(0, "", first, () -> hold(readBack()));
     beforeTheNextAnswer(() -> world.await(cluster.admin.move(position, other)));
-    holding = false;
 
+    world.runFor(ofSeconds(10));
+    assertThat(held).as("further read-backs").isEmpty();
     world.await(sealed);
     assertThat(world.await(loader.openIfWhole())).isEmpty();
   }
@@ -114,7 +145,7 @@ class TwoLossesTest {
     world.runFor(ofSeconds(10));
   }
 
-  private CompletableFuture<Void> readBack() {
+  private CompletableFuture<Versions> readBack() {
     Contents written = new Contents();
     written.add(KEY, VALUE);
     return ReadBack.requireExactly(client, List.of(Interval.ALL), written, Runnable::run);

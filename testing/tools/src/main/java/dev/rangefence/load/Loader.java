@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
@@ -14,12 +15,13 @@ import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.GatewayKeys;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,9 +47,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Rangefence's own storage gives up writes only in a recovery, which writes every mark anew.
  *       The <em>epoch</em> is the first mark's version, so that voids every seal.
  *   <li>PostgreSQL has one log, and loses only its end. So each step must follow what it rests on
- *       in that log. Every loss ends all tokens (H4), so a seal counts only if it has the token
- *       that its receipt had before the keys were read back. The opening replaces a mark that was
- *       written between two looks at the very same seals.
+ *       in that log. No version comes back after a loss. So a seal replaces a receipt that was
+ *       written between two sights of the very same versions of its keys. The opening replaces a
+ *       mark that was written between two looks at the very same seals.
  * </ul>
  */
 public final class Loader {
@@ -58,16 +60,21 @@ public final class Loader {
       "Start again on empty nodes, or let applications use what it has with 'rangefence restore"
           + " --abandon'";
 
-  /** How 0.3.2 marked a restore, of a backup that it did not name. */
-  private static final Bytes UNNAMED = Bytes.utf8("unfinished");
-
   private static final Key EPOCH = Loading.MARKS.getFirst();
   private static final List<Key> OTHER_MARKS = Loading.MARKS.subList(1, Loading.MARKS.size());
 
   /** The run cannot go on, and has not opened the cluster with keys missing. */
   public static final class Stopped extends RuntimeException {
-    private Stopped(String message) {
+    private final boolean lasting;
+
+    private Stopped(String message, boolean lasting) {
       super(message);
+      this.lasting = lasting;
+    }
+
+    /** Whether the same run would stop again. */
+    public boolean isLasting() {
+      return lasting;
     }
   }
 
@@ -78,6 +85,14 @@ public final class Loader {
     }
   }
 
+  /**
+   * What earlier runs have left.
+   *
+   * @param sources the values of the marks
+   * @param pieces the names of those that have a receipt
+   */
+  public record Begun(Set<String> sources, Map<Integer, String> pieces) {}
+
   private final AdminClient admin;
   private final RangefenceClient client;
   private final Bytes source;
@@ -87,8 +102,7 @@ public final class Loader {
    * Does nothing yet.
    *
    * @param client must have the name {@link Loading#CLIENT_NAME}
-   * @param source with the pieces' names, it is the same for two runs only if they have the same
-   *     keys and values
+   * @param source is the same for two runs only if all their pieces have the same keys and values
    */
   public Loader(AdminClient admin, RangefenceClient client, String source, int pieces) {
     this.admin = admin;
@@ -101,9 +115,33 @@ public final class Loader {
     return GatewayKeys.prefix("loaded " + piece).asKey();
   }
 
+  public CompletableFuture<Begun> begun() {
+    return readAll()
+        .thenApply(seen -> {
+          Map<Integer, String> pieces = new TreeMap<>();
+          for (int piece = 0; piece < receipts.size(); piece++) {
+            pieces.computeIfAbsent(piece, it -> nameIn(seen, receipts.get(it)));
+          }
+          return new Begun(
+              Loading.MARKS.stream()
+                  .flatMap(it -> Stream.ofNullable(nameIn(seen, it)))
+                  .collect(toSet()),
+              pieces);
+        });
+  }
+
   /** Reserves the cluster for this source, or finds that another run has. */
   public CompletableFuture<Void> begin() {
-    return read(Loading.MARKS).thenCompose(marks -> isMarked(marks) ? mark(marks) : markIfEmpty());
+    return begin(Set.of());
+  }
+
+  /**
+   * Also takes over a load that an earlier release began under one of {@code formerNames}. That
+   * begins an epoch, so every piece is checked again.
+   */
+  public CompletableFuture<Void> begin(Set<String> formerNames) {
+    return read(Loading.MARKS)
+        .thenCompose(marks -> isMarked(marks) ? mark(marks, formerNames) : markIfEmpty());
   }
 
   /** Keys with no mark are not a loader's, so applications may have deleted others. */
@@ -113,20 +151,22 @@ public final class Loader {
             read(Loading.MARKS)
                 .thenCompose(marks ->
                     empty || isMarked(marks)
-                        ? mark(marks)
-                        : stop(
-                            "the cluster has keys, and no record of where they came from. "
-                                + ANEW)));
+                        ? mark(marks, Set.of())
+                        : stopForGood(
+                            "the cluster has keys, and no record of where they came from. If it has"
+                                + " served before, they may be the only copy: open it with"
+                                + " 'rangefence restore --abandon'. Load this source on other"
+                                + " nodes")));
   }
 
   /** The first mark goes alone, so that it decides between two runs that begin together. */
-  private CompletableFuture<Void> mark(Map<Key, Versioned> marks) {
+  private CompletableFuture<Void> mark(Map<Key, Versioned> marks, Set<String> formerNames) {
     if (isOpened(marks)) {
       return open(admin, client)
           .thenCompose(_ -> stop("another run has ended the load, and the cluster is open"));
     }
     for (Versioned mark : marks.values()) {
-      if (mark.found() && !isOwn(mark.value())) {
+      if (mark.found() && !isOwn(mark.value(), formerNames)) {
         return stopFor(mark.value().toUtf8(), source.toUtf8());
       }
     }
@@ -134,11 +174,11 @@ public final class Loader {
     return lacking.isEmpty()
         ? completedFuture(null)
         : replace(marks, lacking.contains(EPOCH) ? List.of(EPOCH) : lacking, source)
-            .thenCompose(_ -> begin());
+            .thenCompose(_ -> begin(formerNames));
   }
 
-  private boolean isOwn(Bytes mark) {
-    return mark.equals(source) || mark.equals(UNNAMED);
+  private boolean isOwn(Bytes mark, Set<String> formerNames) {
+    return mark.equals(source) || formerNames.contains(mark.toUtf8());
   }
 
   /** Says whether the piece has yet to be written. Its name must be one line. */
@@ -160,9 +200,12 @@ public final class Loader {
   /**
    * Records that a piece is in, unless {@code readBack} fails. Nor does it if the receipt was lost,
    * or another run has begun to seal it, which {@link #openIfWhole} then shows.
+   *
+   * @param before the versions that the piece's keys were seen to have before this call
+   * @param readBack yields those that they have now. It is repeated until two sights agree.
    */
   public CompletableFuture<Void> seal(
-      int piece, String name, Supplier<CompletableFuture<?>> readBack) {
+      int piece, String name, Versions before, Supplier<CompletableFuture<Versions>> readBack) {
     Key receipt = receipts.get(piece);
     return read(List.of(EPOCH, receipt))
         .thenCompose(seen -> {
@@ -172,21 +215,19 @@ public final class Loader {
             return completedFuture(null);
           }
           return write(receipt, Bytes.utf8(name), unchanged(seen, receipt))
-              .thenCompose(stamp ->
-                  stamp.isEmpty()
-                      ? completedFuture(false)
-                      : readBack
-                          .get()
-                          .thenCompose(_ -> sealsInVain(seen, receipt, name, stamp.get())))
-              .thenCompose(again -> again ? seal(piece, name, readBack) : completedFuture(null));
+              .thenCompose(stamp -> {
+                if (stamp.isEmpty()) {
+                  return completedFuture(null);
+                }
+                Condition stamped = Condition.ifVersion(stamp.get());
+                return readBack
+                    .get()
+                    .thenCompose(after ->
+                        after.matches(before)
+                            ? write(receipt, sealOf(seen, name), stamped).thenAccept(_ -> {})
+                            : seal(piece, name, after, readBack));
+              });
         });
-  }
-
-  /** Writes the seal, and says whether it is void, since its range has had a new token. */
-  private CompletableFuture<Boolean> sealsInVain(
-      Map<Key, Versioned> seen, Key receipt, String name, Version stamp) {
-    return write(receipt, sealOf(seen, name, stamp.token()), Condition.ifVersion(stamp))
-        .thenApply(seal -> seal.isPresent() && !seal.get().token().equals(stamp.token()));
   }
 
   /** Yields the pieces that are not sealed. If there are none, the cluster is open. */
@@ -204,7 +245,7 @@ public final class Loader {
 
   private CompletableFuture<List<Integer>> ifWhole(
       Function<Map<Key, Versioned>, CompletableFuture<List<Integer>>> step) {
-    return read(Stream.concat(Loading.MARKS.stream(), receipts.stream()).toList())
+    return readAll()
         .thenCompose(seen -> {
           if (isOpened(seen)) {
             return opened();
@@ -218,6 +259,10 @@ public final class Loader {
                   .toList();
           return left.isEmpty() ? step.apply(seen) : completedFuture(left);
         });
+  }
+
+  private CompletableFuture<Map<Key, Versioned>> readAll() {
+    return read(Stream.concat(Loading.MARKS.stream(), receipts.stream()).toList());
   }
 
   private boolean hasSameSeals(Map<Key, Versioned> first, Map<Key, Versioned> second) {
@@ -260,12 +305,11 @@ public final class Loader {
 
   private static boolean isSealed(Map<Key, Versioned> seen, Key receipt) {
     String name = nameIn(seen, receipt);
-    Token token = requireNonNull(seen.get(receipt)).version().token();
-    return name != null && has(seen, receipt, sealOf(seen, name, token));
+    return name != null && has(seen, receipt, sealOf(seen, name));
   }
 
-  private static Bytes sealOf(Map<Key, Versioned> seen, String name, Token token) {
-    return Bytes.utf8(name + "\n" + numberOf(seen, EPOCH) + "\n" + token.value());
+  private static Bytes sealOf(Map<Key, Versioned> seen, String name) {
+    return Bytes.utf8(name + "\n" + numberOf(seen, EPOCH));
   }
 
   private static @Nullable String nameIn(Map<Key, Versioned> seen, Key receipt) {
@@ -307,7 +351,8 @@ public final class Loader {
             switch (outcome) {
               case WriteOutcome.Committed done -> completedFuture(Optional.of(done.version()));
               case WriteOutcome.Conflict _ -> completedFuture(Optional.empty());
-              case WriteOutcome.Refused no when no.reason() == Reason.DENIED -> stop(no.detail());
+              case WriteOutcome.Refused no when no.reason() == Reason.DENIED ->
+                  stopForGood(no.detail());
               case WriteOutcome.Refused no -> failedFuture(new Hindered(no.detail()));
               case WriteOutcome.Unknown doubt -> failedFuture(new Hindered(doubt.detail()));
             });
@@ -317,13 +362,18 @@ public final class Loader {
     return CompletableFuture.allOf(each.toArray(CompletableFuture[]::new));
   }
 
-  private static <T> CompletableFuture<T> stopFor(String theirs, String ours) {
-    return stop(
+  /** The failure of a run whose source or piece is not the one that the cluster has begun with. */
+  public static <T> CompletableFuture<T> stopFor(String theirs, String ours) {
+    return stopForGood(
         "the cluster is being loaded from %s, and this is %s. Run that load again. Or: %s"
             .formatted(theirs, ours, ANEW));
   }
 
   static <T> CompletableFuture<T> stop(String why) {
-    return failedFuture(new Stopped(why));
+    return failedFuture(new Stopped(why, false));
+  }
+
+  static <T> CompletableFuture<T> stopForGood(String why) {
+    return failedFuture(new Stopped(why, true));
   }
 }

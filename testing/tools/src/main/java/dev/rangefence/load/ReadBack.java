@@ -35,12 +35,16 @@ public final class ReadBack {
   }
 
   /** Scans the intervals side by side, and fails unless together they hold {@code written}. */
-  public static CompletableFuture<Void> requireExactly(
+  public static CompletableFuture<Versions> requireExactly(
       RangefenceClient client, List<Interval> intervals, Contents written, Executor hashers) {
     Contents found = new Contents();
+    Versions versions = new Versions();
     Predicate<Page> note =
         page -> {
-          page.items().forEach(item -> found.add(item.key(), item.value()));
+          for (Page.Item item : page.items()) {
+            found.add(item.key(), item.value());
+            versions.add(item.version());
+          }
           return true;
         };
     return Loader.all(intervals.stream().map(it -> new ReadBack(client, it, hashers, note).whole))
@@ -51,8 +55,8 @@ public final class ReadBack {
                     .formatted(written.keys() - found.keys()));
           }
           return found.sum().equals(written.sum())
-              ? completedFuture(null)
-              : Loader.stop(
+              ? completedFuture(versions)
+              : Loader.stopForGood(
                   "the cluster has keys or values from some other source. " + Loader.ANEW);
         });
   }
