@@ -33,7 +33,7 @@ One loss takes a piece's keys, the run writes its receipt anew, a second run wri
 | Compare the keys' versions as written with those read back | Exact, but the bulk writer and both kinds of read-back would each need a digest of versions |
 | A seal names the token of the receipt that it replaces, and counts only if its own version has that token (chosen) | Every accepted loss ends all tokens, so none fell between the two writes. Anybody can check it from the stored key alone |
 
-The price is a second read-back if the receipt's range moves during the first. The opening cannot be voided afterwards, so it compares versions: it has only the receipts to compare, and reads them twice anyway.
+That rule has since given way to the comparison of versions: see [a load that never ends](bugs/a-load-never-ends-while-ranges-move.md). We took its price to be a second read-back if the receipt's range moves during the first. The opening cannot be voided afterwards, so it compares versions: it has only the receipts to compare, and reads them twice anyway.
 
 The model missed both holes even with two losses. Both of its runs were needed on one piece, so nobody loaded the other, and the cluster never opened. Now an earlier run may have.
 `TwoLossesTest` holds the shipped loader at each of the two moments, on the simulated database.

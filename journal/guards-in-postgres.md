@@ -13,7 +13,7 @@ under the old token can still commit. Under `READ COMMITTED` neither holds by it
 | An advisory lock, shared by writes and exclusive for installs | The same measurement: 9 ms. The lock manager queues in order of arrival |
 | That lock, striped by position | Not built. Merging neighbours and keeping the floor cross stripes, and a batch would take many locks |
 
-We use one advisory lock. With PostgreSQL 15 on the same busy 32-core machine, one process, 20 KB values
+We used one advisory lock, until [it turned out that any user can take it](bugs/any-user-stalls-the-postgres-store.md). With PostgreSQL 15 on the same busy 32-core machine, one process, 20 KB values
 and 50 installs 100 ms apart:
 
 | Writers | Writes/s | Install p50 | Slowest install |

@@ -1,6 +1,7 @@
 # Half a file is taken for the whole
 
 **Since then,** a line that has a `version` counts as an export's, so a file that has lost both ends is refused too. The cost is that exports of 0.1.0, which have no ends, need `--partial`.
+[The last line alone](an-exports-last-line-passes-for-whole.md) is refused as well.
 
 Found by models that tested the operator's tools and read others' bug reports. Each case exited with 0.
 

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A first import founds the cluster closed. The test itself plays a run that has stopped. */
 final class ClosedClusterIT {
@@ -134,6 +135,30 @@ final class ClosedClusterIT {
     cli.run("import", file, file).fails(3, "no key was written");
     piping.run("import").fails(3, "no key was written");
     cli.run("get", "bob").fails(3, "closed");
+  }
+
+  @Test
+  void aKeyOfAnotherSourceIsNoReasonToRunAgain() {
+    try (RangefenceClient stalled = loadAda(GRANTS_NAME)) {
+      stalled.putAsync(Key.of("eve"), EDITOR).join();
+    }
+
+    Cli.Result result = piping.run("import");
+    result.fails(4, "some other source", "stays closed");
+    assertThat(result.err()).doesNotContain("run this again");
+  }
+
+  /** A run of another source has lost its marks, and wakes up to write a key. */
+  @Test
+  @ExpectedToFail("several files are read back by name")
+  void severalFilesDoNotOpenItBesideAKeyThatNoneOfThemHas() throws IOException {
+    Path file = Files.writeString(folder.resolve("grants"), GRANTS);
+    cli.ok("import", file, file, "--share=1/2");
+    try (RangefenceClient late = cluster.clientBuilder().name(Loading.CLIENT_NAME).build()) {
+      late.putAsync(Key.of("eve"), EDITOR).join();
+    }
+
+    cli.run("import", file, file, "--share=2/2").fails(4, "stays closed");
   }
 
   /** The loss takes the latest writes, as one that an operator accepts does. */

@@ -107,7 +107,7 @@ class HalfRestoredIT {
   @Test
   void anotherBackupOfTheSameSecondIsAnotherSource() throws IOException {
     Draft empty = new Draft(new BackupFolder(backups), "lost");
-    empty.begin();
+    IntStream.range(0, Manifest.PARTS.size()).forEach(i -> empty.replace(i, Manifest.Part.EMPTY));
     empty.finish("2026-01-01T00:00:00Z");
     cli.ok("restore", backups, "--number=2", "--share=1/2");
 

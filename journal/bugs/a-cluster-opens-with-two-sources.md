@@ -1,0 +1,32 @@
+# A closed cluster opens with two sources, or half of one
+
+The first three were found by independent tests on real processes, and the others by a review of the code.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Files were made again under the same names. One share had the old and one the new, and a revoked grant was served | The source was named by its files' names | It is named by the hash of every file's bytes | `SharedJobsIT.aShareOfFilesThatWereMadeAgainDoesNotJoinTheFormerOnes` |
+| Two shares listed `eu/part-0` and `us/part-0` in different orders, and half the keys were absent | Only last names were hashed | The same | `SharedJobsIT.filesWithOneLastNameAreToldApart` |
+| An import opened a restore that 0.3.2 had left unfinished | Any source took that release's mark for its own | Only a restore does, which scans every position | `ClosedClusterIT.noImportTakesOverAnUnfinishedRestoreOfAnEarlierRelease` |
+| Shares could mix two backups of one second | A backup was named by its cluster and time | Its name has the hash of all parts | `HalfRestoredIT.anotherBackupOfTheSameSecondIsAnotherSource` |
+| A file that changed during its import and was put back left its other keys behind | The hash was compared after the writes, and files are read back by name | Each 4 MiB is compared before it is written | `CheckedFileTest` |
+| A backup's file that changed after the check was restored as it was then | The read-back compares with what was read | The checksums are checked again before the seal | None |
+
+`model/shares.pml` now has two sources, and fails if they are known by name. The simulation already caught a loader that lets any source in. It missed these bugs because the command, which it does not run, names the sources.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A refused piece voids the load | It works only if the operator runs the finished share again |
+| Each share is given an id, or a list of hashes | A stale list is the same slip, unless a share's own file has changed too |
+| Hash whichever files are there | It is blind just where each machine has only its own |
+| Each share hashes all files (chosen) | It needs nothing of the operator |
+
+**Cost.** Every share of an import must be able to read all files, and reads their bytes once, so that step does not get shorter with more machines. A restore reads its files once more.
+
+## Loads of earlier releases
+
+A run takes over a load under the name that 0.4.0 gave it only if every receipt fits its own pieces. Otherwise a wrong source would take the marks and lock the right one out. New marks begin an epoch, so every piece is checked again.
+
+**Left.** Several files are read back by name, so they do not notice a key that none of them has. Such a key can still come from a file that changed under 0.4.0, or from a paused run of another source whose marks were all given up with `accept-loss`.
+`ClosedClusterIT.severalFilesDoNotOpenItBesideAKeyThatNoneOfThemHas` shows that, and is expected to fail. A fix needs one scan of everything, and a rule for keys that two files give alike.
