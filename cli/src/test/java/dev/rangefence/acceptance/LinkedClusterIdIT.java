@@ -3,6 +3,7 @@ package dev.rangefence.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
@@ -11,6 +12,7 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.linked.LinkedBuilder;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.node.PortClaim;
 import java.time.Duration;
@@ -18,21 +20,39 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A linked cache's server keeps to the cluster that its client was told to keep to. */
+/** A linked cache chooses its cluster, and keeps to it, as a client does. */
 @Timeout(240)
 final class LinkedClusterIdIT {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Key BAN = Key.of("banned");
+  private static final ClusterSpec SPEC =
+      ClusterSpec.defaults()
+          .withCount(Role.CONTROLLER, 1)
+          .withCount(Role.STORAGE, 1)
+          .withCount(Role.CACHE, 1)
+          .withCount(Role.GATEWAY, 0);
+
+  @Test
+  void itJoinsTheClusterOfMostAddresses() throws Exception {
+    try (LocalCluster ours = LocalCluster.temporary("same", SPEC);
+        LocalCluster stranger = LocalCluster.temporary("same", SPEC);
+        RangefenceClient client = ours.newClient();
+        PortClaim port = PortClaim.any(1)) {
+      client.put(BAN, Bytes.utf8("ada"));
+      String tied =
+          stranger.addresses(Role.CACHE).getFirst() + "," + ours.addresses(Role.CACHE).getFirst();
+      LinkedBuilder builder = LinkedCache.builder("app", "127.0.0.1:" + port.port(0));
+
+      try (LinkedCache app = builder.join(tied + "," + ours.addresses(Role.CONTROLLER).getFirst())) {
+        assertThat(app.get(BAN).found()).isTrue();
+      }
+      assertThatThrownBy(() -> builder.join(tied)).hasMessageContaining("different clusters");
+    }
+  }
 
   @Test
   void withOnlyClusterIdItDoesNotServeAClusterThatIsCreatedAnew() throws Exception {
-    ClusterSpec spec =
-        ClusterSpec.defaults()
-            .withCount(Role.CONTROLLER, 1)
-            .withCount(Role.STORAGE, 1)
-            .withCount(Role.CACHE, 1)
-            .withCount(Role.GATEWAY, 0);
-    try (LocalCluster cluster = LocalCluster.temporary(spec);
+    try (LocalCluster cluster = LocalCluster.temporary(SPEC);
         PortClaim port = PortClaim.any(1);
         LinkedCache app = joinOnly(cluster, port)) {
       assertThat(Waiting.until(PATIENCE, () -> takesTheKey(cluster))).isTrue();

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sets up a {@link LinkedCache}. */
 public final class LinkedBuilder {
-  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(5);
-
   private Identity newcomer;
   private final Address listen;
   private Address advertise;
@@ -125,10 +123,10 @@ public final class LinkedBuilder {
   }
 
   /**
-   * Starts the server. It returns once it has found the cluster, and ranges arrive afterwards.
+   * Starts the server, in the cluster that most of the nodes belong to. It waits up to 5 s for a silent one. Ranges arrive afterwards.
    *
    * @param nodes any controllers or cache servers, as {@code HOST:PORT[,HOST:PORT...]}
-   * @throws StartupException if none of them answers
+   * @throws StartupException if none of them answers, or two clusters have equally many of them
    */
   public LinkedCache join(String nodes) {
     if (security.enabled() && newcomer.cluster().isEmpty()) {
@@ -140,7 +138,7 @@ public final class LinkedBuilder {
     }
     CacheSettings settings =
         new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes(), 0, true);
-    About.Answer cluster = askAny(Address.parseList(nodes));
+    About.Answer cluster = Introductions.ofMost(Address.parseList(nodes), () -> new NettyNetwork(newcomer, security));
     if (store instanceof ExternalStorage database) {
       database.start(security.enabled());
     }
@@ -187,21 +185,5 @@ public final class LinkedBuilder {
       host.close();
       throw e;
     }
-  }
-
-  private About.Answer askAny(List<Address> nodes) {
-    List<String> failures = new ArrayList<>();
-    try (Loops loops = new Loops("rangefence-join", 1);
-        Caller<About> caller =
-            new Caller<>(new NettyNetwork(newcomer, security), About.PROTOCOL, loops.next())) {
-      for (Address node : nodes) {
-        try {
-          return (About.Answer) caller.call(node, new About.Ask(), ASK_TIMEOUT).join();
-        } catch (CompletionException e) {
-          failures.add(String.valueOf(Causes.unwrap(e).getMessage()));
-        }
-      }
-    }
-    throw new StartupException("no node of the cluster answered: " + String.join("; ", failures));
   }
 }
