@@ -92,6 +92,19 @@ class SecondReadsTest {
         .isBetween(250, 400);
   }
 
+  /** A barred server has no keys, so nothing tells a client that it works again. */
+  @Test
+  void anOutageThatNobodyHasMetForLongCountsForNothing() {
+    readWithOwnerPaused(2000);
+    world.runFor(ofMillis(30_000));
+    long complaints = cluster.heard(Request.Complaint.class).count();
+
+    readWithOwnerPaused(500);
+
+    assertThat(complaints).isPositive();
+    assertThat(cluster.heard(Request.Complaint.class).count()).isEqualTo(complaints);
+  }
+
   private void readWithOwnerPaused(int millis) {
     cluster.process("a").pause();
     for (int i = 0; i < millis / 10; i++) {

@@ -20,6 +20,12 @@ public final class Outages {
   private static final long COMPLAINT_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration SLOW_MEMORY = Duration.ofSeconds(10);
 
+  /**
+   * A client dials a server only for a key, so it never hears that a barred one works again. This
+   * is shorter than any ban.
+   */
+  private static final long FORGOTTEN_NANOS = Duration.ofSeconds(15).toNanos();
+
   /** Short, since all servers are behind for a moment after a cold start. */
   private static final Duration BEHIND_MEMORY = Duration.ofSeconds(3);
 
@@ -58,7 +64,7 @@ public final class Outages {
   int countDiverted(Address owner) {
     long nowNanos = clock.nanos();
     Outage outage = open.get(owner);
-    if (outage == null) {
+    if (outage == null || nowNanos - outage.complainAtNanos > FORGOTTEN_NANOS) {
       outage = new Outage();
       outage.complainAtNanos = nowNanos + LASTING_NANOS;
       open.put(owner, outage);
