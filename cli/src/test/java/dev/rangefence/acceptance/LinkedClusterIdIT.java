@@ -43,7 +43,8 @@ final class LinkedClusterIdIT {
           stranger.addresses(Role.CACHE).getFirst() + "," + ours.addresses(Role.CACHE).getFirst();
       LinkedBuilder builder = LinkedCache.builder("app", "127.0.0.1:" + port.port(0));
 
-      try (LinkedCache app = builder.join(tied + "," + ours.addresses(Role.CONTROLLER).getFirst())) {
+      try (LinkedCache app =
+          builder.join(tied + "," + ours.addresses(Role.CONTROLLER).getFirst())) {
         assertThat(app.get(BAN).found()).isTrue();
       }
       assertThatThrownBy(() -> builder.join(tied)).hasMessageContaining("different clusters");

@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Key;
@@ -96,7 +97,7 @@ class SecondReadsTest {
   @Test
   void anOutageThatNobodyHasMetForLongCountsForNothing() {
     readWithOwnerPaused(2000);
-    world.runFor(ofMillis(30_000));
+    world.runFor(ofSeconds(30));
     long complaints = cluster.heard(Request.Complaint.class).count();
 
     readWithOwnerPaused(500);

@@ -5,8 +5,6 @@ import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Address;
-import dev.rangefence.core.internal.Causes;
-import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Loops;
@@ -24,10 +22,8 @@ import dev.rangefence.store.replicated.ReplicatedStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +119,8 @@ public final class LinkedBuilder {
   }
 
   /**
-   * Starts the server, in the cluster that most of the nodes belong to. It waits up to 5 s for a silent one. Ranges arrive afterwards.
+   * Starts the server, in the cluster that most of the nodes belong to. It waits up to 5 s for a
+   * silent one. Ranges arrive afterwards.
    *
    * @param nodes any controllers or cache servers, as {@code HOST:PORT[,HOST:PORT...]}
    * @throws StartupException if none of them answers, or two clusters have equally many of them
@@ -138,7 +135,8 @@ public final class LinkedBuilder {
     }
     CacheSettings settings =
         new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes(), 0, true);
-    About.Answer cluster = Introductions.ofMost(Address.parseList(nodes), () -> new NettyNetwork(newcomer, security));
+    About.Answer cluster =
+        Introductions.ofMost(Address.parseList(nodes), () -> new NettyNetwork(newcomer, security));
     if (store instanceof ExternalStorage database) {
       database.start(security.enabled());
     }

@@ -25,6 +25,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
@@ -63,6 +64,7 @@ public final class Controller {
   private final Member self;
   private final Loop loop;
   private final Store store;
+  private final Network network;
   private final Affiliation affiliation;
   private final StorageSurvey survey;
   private final SoleFounder soleFounder;
@@ -92,13 +94,13 @@ public final class Controller {
    * Starts a controller. Call it on {@code loop}.
    *
    * @param founders the controllers of a new cluster; empty for one that is to be added
-   * @param affiliation is given the id that the state has
+   * @param network its affiliation is given the id that the state has
    */
   public Controller(
       Consensus consensus,
       List<Member> founders,
       Server server,
-      Affiliation affiliation,
+      Network network,
       Loop loop,
       Storage storage,
       ControllerSettings settings,
@@ -107,7 +109,8 @@ public final class Controller {
     this.loop = loop;
     this.store = storage.store();
     this.survey = storage.survey();
-    this.affiliation = affiliation;
+    this.network = network;
+    this.affiliation = network.affiliation();
     this.soleFounder = new SoleFounder(survey, loop);
     this.absentVoters = new AbsentVoters(loop.clock());
     this.absentees = new Absentees(loop.clock());
@@ -492,6 +495,7 @@ public final class Controller {
               replica,
               loop,
               store,
+              network,
               looks::afterNextLook,
               meters::moved);
       return leader;

@@ -71,7 +71,7 @@ public final class ControllerNode implements RunningNode {
                         consensus,
                         founders,
                         host.server(),
-                        affiliation,
+                        host.network(),
                         loop,
                         new Controller.Storage(store, survey),
                         settings,

@@ -113,7 +113,7 @@ final class ControlPlane {
                 consensus,
                 members,
                 process,
-                process.affiliation(),
+                process,
                 process.loop(),
                 new Controller.Storage(wire, ours -> survey(wire)),
                 settings,

@@ -121,7 +121,7 @@ final class DatabaseCluster implements AutoCloseable {
             raft.start(member(name)),
             controllers.stream().map(DatabaseCluster::member).toList(),
             process,
-            process.affiliation(),
+            process,
             process.loop(),
             new Controller.Storage(store, survey),
             settings,

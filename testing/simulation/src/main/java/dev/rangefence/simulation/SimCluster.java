@@ -324,7 +324,7 @@ final class SimCluster {
             consensus,
             founders,
             process,
-            process.affiliation(),
+            process,
             process.loop(),
             new Controller.Storage(
                 new SilencedStore(stores(process).open(process.loop()), this::isSilenced), survey),

@@ -17,15 +17,17 @@ import java.util.TreeMap;
  *
  * <p>A server is cut off from storage if it says so while the leader's own probes of the same
  * position succeed. It is cut off from its clients if those that have not heard it for a second
- * send more reads to its backups than it gets itself, or if it says that its links are slow. If
- * either seems true of most servers, the fault is elsewhere, and nothing is done.
+ * send more reads to its backups than it gets itself, or if it says that its links are slow. Any
+ * complaint is enough while the leader cannot dial its port. If either seems true of most servers,
+ * the fault is elsewhere, and nothing is done.
  *
  * <p>Overload is not silence. A server that is refusing requests is being reached. While most
  * others refuse some too, it is only as late as they are, and its ranges would add to their load.
  *
- * <p>A server that is cut off from storage stays unfit until it has reached storage. Only owning
- * ranges shows whether its clients are back, so that one goes on trial: it gets a few ranges, and
- * twice as many each time that it has carried them with no complaint.
+ * <p>A server that is cut off from storage stays unfit until it has reached storage, and one whose
+ * port is closed until that opens. Only owning ranges shows whether its clients are back, so that
+ * one goes on trial: it gets a few ranges, and twice as many each time that it has carried them
+ * with no complaint.
  */
 final class Fitness {
   private static final Logger LOG = System.getLogger(Fitness.class.getName());
@@ -49,6 +51,8 @@ final class Fitness {
   static final class Evidence {
     int probesPassed;
     boolean probing;
+    boolean dialling;
+    boolean portClosed;
     int complaintChecks;
     int quietChecks;
     int clientBans;
@@ -59,12 +63,14 @@ final class Fitness {
   private final RangeTable ranges;
   private final Leases leases;
   private final Store store;
+  private final PortChecks ports;
 
-  Fitness(LeaderTerm leaderTerm, RangeTable ranges, Leases leases, Store store) {
+  Fitness(LeaderTerm leaderTerm, RangeTable ranges, Leases leases, Store store, PortChecks ports) {
     this.ranges = ranges;
     this.leaderTerm = leaderTerm;
     this.leases = leases;
     this.store = store;
+    this.ports = ports;
     leaderTerm.every(CHECK_PAUSE, this::check);
   }
 
@@ -94,7 +100,14 @@ final class Fitness {
       boolean complained =
           here && isShunned(server, complaints) && !(overloaded && server.report.isShedding());
       checkClients(server, against, complained && 3 * shunned <= 2L * present.size());
-      if (server.storageTroubleAt == null && leaderTerm.nanos() - against.banEndNanos >= 0) {
+      if (against.portClosed
+          || complaints.containsKey(server.id())
+          || (server.unfit && server.isOnTrial())) {
+        checkPort(server, against, present);
+      }
+      if (server.storageTroubleAt == null
+          && !against.portClosed
+          && leaderTerm.nanos() - against.banEndNanos >= 0) {
         server.unfit = false;
       }
       checkTrial(server, against, complaints.containsKey(server.id()));
@@ -102,7 +115,28 @@ final class Fitness {
   }
 
   private static boolean isShunned(ServerRecord server, Map<Long, Float> complaints) {
-    return complaints.getOrDefault(server.id(), 0f) > server.report.total();
+    float tolerated = server.evidence.portClosed ? 0 : server.report.total();
+    return complaints.getOrDefault(server.id(), 0f) > tolerated;
+  }
+
+  private void checkPort(ServerRecord server, Evidence against, List<ServerRecord> present) {
+    ServerRecord reference =
+        present.stream()
+            .filter(
+                other -> other.id() != server.id() && !other.unfit && !other.evidence.portClosed)
+            .findFirst()
+            .orElse(null);
+    if (reference == null) {
+      against.portClosed = false;
+    } else if (!against.dialling) {
+      against.dialling = true;
+      ports
+          .isClosed(server, reference)
+          .thenAccept(closed -> {
+            against.dialling = false;
+            against.portClosed = closed;
+          });
+    }
   }
 
   private void checkStorage(ServerRecord server, Evidence against, boolean credible) {

@@ -13,6 +13,7 @@ import dev.rangefence.controller.state.Range;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.CacheServer;
@@ -85,6 +86,7 @@ public final class Leader {
       Replica<Command, Long> replica,
       Loop loop,
       Store store,
+      Network network,
       Consumer<Runnable> afterNextLook,
       LongConsumer movedInNanos) {
     this.store = store;
@@ -106,7 +108,8 @@ public final class Leader {
     this.mover = new Mover(leaderTerm, state, leases, marker);
     this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
     this.frontedPrefix = new FrontedPrefix(leaderTerm, state, leases);
-    this.fitness = new Fitness(leaderTerm, state.ranges(), leases, store);
+    this.fitness =
+        new Fitness(leaderTerm, state.ranges(), leases, store, new PortChecks(network, loop));
     this.loads = new Loads(state);
     this.pinned = new PinnedRanges(leaderTerm);
     this.spreader = new Spreader(this);
