@@ -57,7 +57,7 @@ public final class FrontedDatabase implements FrontedStore {
             cutOff = null;
             return standing;
           } catch (SQLException e) {
-            if (Session.WRONG_SCHEMA.equals(e.getSQLState())) {
+            if (Session.WRONG_SCHEMA.equals(e.getSQLState()) || !Session.isRejection(e)) {
               readers.reconnect();
             }
             StoreUnavailable failure = failure(leaseSession, e);

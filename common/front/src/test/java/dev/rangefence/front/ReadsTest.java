@@ -116,13 +116,17 @@ final class ReadsTest extends Stage {
    */
   private CompletableFuture<List<String>> readInWarmSessionHeldAfterItsLocks(String... keys)
       throws SQLException {
+    readInEverySession(keys);
+    hold(9);
+    return together(keys);
+  }
+
+  private void readInEverySession(String... keys) throws SQLException {
     hold(9);
     var warming = Stream.generate(() -> together(keys)).limit(4).toList();
     await("4 = (select count(*) from pg_locks where not granted and objid = 9)");
     superuser.run("select pg_advisory_unlock(9)");
     warming.forEach(CompletableFuture::join);
-    hold(9);
-    return together(keys);
   }
 
   @Test
@@ -258,6 +262,23 @@ final class ReadsTest extends Stage {
       assertThat(together("acl/1")).isCompletedExceptionally();
       assertThat(cache.fill(Key.of("sql/acl/1"))).isCompletedExceptionally();
     }
+  }
+
+  /** Their primary may have fallen silent, which each would learn only by a read's timeout. */
+  @Test
+  void idleReadersConnectAgainOnceTheLeaseHasLostItsConnection() throws Exception {
+    standing();
+    readInEverySession("acl/1");
+    String before = superuser.text("select now()").orElseThrow();
+    superuser.run(
+        "select pg_terminate_backend(pid, 60000) from pg_stat_activity where query ~ '[.]lease'");
+    assertThatThrownBy(this::standing).hasMessageContaining("unavailable");
+    standing();
+
+    read("acl/1");
+    String sessions =
+        "select count(*) from pg_stat_activity where query ~ '[.]read' and backend_start > ?::timestamptz";
+    assertThat(superuser.text(sessions, before)).contains("1");
   }
 
   @Test
