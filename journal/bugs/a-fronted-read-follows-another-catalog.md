@@ -27,7 +27,10 @@ Every connection now also uses the driver's extended mode, since the store sends
 
 ## Cost
 
-Each statement looks at the catalog twice for each name, in time that grows with the number of partitions. It now holds a lock on the parent and on the partitions that it reads, where it held one on all.
+Each statement looks at the catalog twice for each name, in time that grows with the number of partitions. We timed single misses on PostgreSQL 15, on a busy machine, together with this release's other changes to the SQL. The fastest of 2,000 rose from 0.25 to 0.41 ms in two runs to 0.80 to 0.92 ms.
+With 60 partitions, the fastest of 500 rose from 0.53 to 0.76 ms to 1.4 to 1.7 ms. One statement for 131,072 keys took 3.7 s before and 3.6 s after.
+
+A read now holds a lock on the parent and on the partitions that it reads, where it held one on all.
 So a job that truncates a partition without pause can make reads fail that would have waited their turn.
 
 ## Tests

@@ -159,17 +159,26 @@ final class Readers implements AutoCloseable {
     String[] keys = batch.stream().flatMap(read -> read.keys().stream()).toArray(String[]::new);
     boolean probed = batch.getFirst().fillOf() != null;
     return session.query(
-        (probed ? "select rangefence_front.probe(?)" : "select rangefence_front.lock_tables(?)")
+        (probed
+                ? "select * from rangefence_front.probe(?)"
+                : "select rangefence_front.lock_tables(?)")
             + "; select * from rangefence_front.read(?)",
         executed -> {
           ResultSet probe = Session.onlyRow(executed);
-          Long[] generations = probed ? (Long[]) probe.getArray(1).getArray() : new Long[0];
+          // The probe of 0.4.0 has one column, and nothing is kept by its word.
+          boolean keepable = probe.getMetaData().getColumnCount() > 1;
+          Long[] generations = keepable ? (Long[]) probe.getArray(1).getArray() : new Long[0];
+          long written = keepable ? probe.getLong("written") : 0;
+          long replicated = keepable ? probe.getLong("replicated") : 0;
           executed.getMoreResults();
           List<Row> rows = new ArrayList<>();
           for (ResultSet row = executed.getResultSet(); row.next(); ) {
             byte[] value = row.getBytes("value");
-            long generation = probed ? generations[rows.size()] : FrontedStore.NO_GENERATION;
-            Filled filled = value == null ? null : new Filled(Bytes.wrap(value), generation);
+            long generation = keepable ? generations[rows.size()] : FrontedStore.NO_GENERATION;
+            Filled filled =
+                value == null
+                    ? null
+                    : new Filled(Bytes.wrap(value), generation, written, replicated);
             rows.add(new Row(filled, row.getString("refusal")));
           }
           return rows;

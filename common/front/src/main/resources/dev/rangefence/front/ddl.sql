@@ -85,6 +85,13 @@ begin
         group by tgfoid having count(*) = 1);
 end $$;
 
+-- For replicated(). PostgreSQL hides it from plain roles, which can all see the primary's own position.
+create function standbys_position() returns bigint language sql security definer set search_path from current
+  return (select case when bool_or(state is null) is not true then
+      coalesce(min(flush_lsn - '0/0') filter (where state = 'streaming'), 9223372036854775807) end
+    from pg_stat_get_wal_senders()
+    where not exists (select from pg_replication_slots where active_pid = pid and slot_type = 'logical'));
+
 select shut_others_out();
 grant usage on schema rangefence_guard to public;
-grant execute on function uninstall to public;
+grant execute on function uninstall, standbys_position to public;

@@ -12,11 +12,24 @@ end $$;
 create function generation(state bigint) returns bigint language sql stable
   return case when state > 0 then (state # instance()) | 4611686018427387904 else 0 end;
 
+-- How much of the log every standby that streams has on its disk. It is null if that cannot be seen.
+create function replicated() returns bigint language plpgsql as $$
+begin
+  if not exists (select from pg_stat_get_wal_senders()) then return 9223372036854775807; end if;
+  -- Without the event triggers, a schema of that name could be anybody's.
+  if has_event_triggers() and has_schema_privilege(to_regnamespace('rangefence_guard'), 'usage') then
+    return rangefence_guard.standbys_position();
+  end if;
+  return null;
+end $$;
+
 -- Why nothing is kept just now, or null.
 create function trouble(sealed sealed_opening, cluster bigint) returns text language plpgsql as $$
 begin
   if cluster <> coalesce(sealed.cluster, opened('cluster')) then
     return 'the database serves another cluster';
+  elsif replicated() is null then
+    return 'the standbys cannot be seen, so a superuser must run ''rangefence front setup'' again';
   elsif sealed.state is not null then
     return null;
   elsif state() <> closed() then
@@ -54,12 +67,14 @@ begin
 end $$;
 
 -- For each key, the generation in which a value may be kept that a LATER statement reads, or 0.
-create function probe(keys text[]) returns bigint[] language plpgsql set search_path from current as $$
+-- The commits that made such a value are in the log before the position "written".
+create function probe(keys text[], out keepable bigint[], out written bigint, out replicated bigint)
+language plpgsql set search_path from current as $$
 declare
   generation bigint;
   secret bigint;
-  keepable bigint[] := array_fill(0, array[cardinality(keys)]);
 begin
+  keepable := array_fill(0, array[cardinality(keys)]);
   perform lock_tables(keys);
   begin
     lock table all_keys in share mode nowait;
@@ -70,6 +85,7 @@ begin
     end loop;
     raise sqlstate 'RF999';
   exception when sqlstate 'RF999' or lock_not_available then
-    return keepable;
+    written := pg_current_wal_flush_lsn() - '0/0';
+    replicated := coalesce(replicated(), 0);
   end;
 end $$;

@@ -130,6 +130,8 @@ begin
     parts := array(select tree(f));
     problem := case
       when f.paused then 'it is paused'
+      when exists (select from pg_class where oid = any (parts) and relpersistence = 'u')
+        then 'it is unlogged, so a crash would empty it'
       when not has_flush() then 'the trigger on rangefence_front.last_word is missing or disabled'
       else coalesce(guard_problem(), unfitness(f), (
         select min(format('a trigger on %s is missing or disabled', part::regclass)) from unarmed(f, parts) part)) end;

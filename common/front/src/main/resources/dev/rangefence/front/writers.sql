@@ -98,6 +98,8 @@ declare
   done text;
 begin
   if tg_relid <> 'rangefence_front.last_word'::regclass then raise insufficient_privilege; end if;
+  -- A crash could otherwise take back a value that is in memory (F5).
+  if current_setting('synchronous_commit') = 'off' then set local synchronous_commit = local; end if;
   list := coalesce(new.list, current_setting('rangefence_front.list', true), '');
   if new.list is null then done := set_config('rangefence_front.list', '', true); end if;
   if list = '' then

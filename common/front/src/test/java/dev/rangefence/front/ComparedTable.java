@@ -56,7 +56,8 @@ final class ComparedTable implements AutoCloseable {
     by = new ArrayList<>(names.subList(3, names.size()));
     owner = database + "_owner";
     server.sql("create role " + owner + " login");
-    server.sql("create database %s owner %s encoding UTF8 template template0".formatted(database, owner));
+    server.sql(
+        "create database %s owner %s encoding UTF8 template template0".formatted(database, owner));
     superuser = DriverManager.getConnection(url("rangefence"));
     String columns = by.stream().map(column -> column + " int default 1").collect(joining(", "));
     asOwner("create schema " + schema + "; create table @t(@v int, " + columns + ")");
@@ -129,7 +130,9 @@ final class ComparedTable implements AutoCloseable {
   private void commitWithAShortTimeout() throws SQLException {
     for (int seconds = 1; ; seconds++) {
       try {
-        sql("set local statement_timeout = '1s'; set constraints all immediate; update @t set @v = 0");
+        sql(
+            "set local statement_timeout = '1s'; set constraints all immediate; update @t set @v ="
+                + " 0");
         return;
       } catch (SQLException e) {
         if (seconds > 13 || !"57014".equals(e.getSQLState())) {
@@ -143,7 +146,8 @@ final class ComparedTable implements AutoCloseable {
   void check() throws SQLException {
     compare(true);
     if (mode != Mode.DEAD) {
-      await("a generation opens", () -> cache.standing().generation() != FrontedStore.NO_GENERATION);
+      await(
+          "a generation opens", () -> cache.standing().generation() != FrontedStore.NO_GENERATION);
     }
     compareAroundCommits(true);
   }
@@ -169,7 +173,11 @@ final class ComparedTable implements AutoCloseable {
               "insert into @t(@k, @v) values (%d, %d)",
               "update @t set @k = %d, @v = @v + 1 where @k = %d",
               "delete from @t where @k = %d and @v > %d")) {
-        sql("set local " + writer + "; " + write.formatted(random.nextInt(KEYS), random.nextInt(KEYS)));
+        sql(
+            "set local "
+                + writer
+                + "; "
+                + write.formatted(random.nextInt(KEYS), random.nextInt(KEYS)));
         compare(readsMayFail);
       }
     }

@@ -53,8 +53,8 @@ final class LikeSqlTest {
   /** The reserved words of PL/pgSQL that SQL allows, and names that our SQL might mistake. */
   private static final List<String> ODD_NAMES =
       List.of(
-          ("begin by declare execute foreach if loop strict while count to_json found old new t r item"
-                  + " key a\"b it's a\\b %I%s $$ $body$ $1 a.b a,b ? Mixed é/ü "
+          ("begin by declare execute foreach if loop strict while count to_json found old new t r"
+                  + " item key a\"b it's a\\b %I%s $$ $body$ $1 a.b a,b ? Mixed é/ü "
                   + "x".repeat(63))
               .split(" "));
 
@@ -90,7 +90,8 @@ final class LikeSqlTest {
             .gather(Gatherers.windowFixed(100))
             .toList();
     for (int i = 0; i < shares.size(); i++) {
-      List<String> names = Stream.concat(Stream.of("s", "tab", "v"), shares.get(i).stream()).toList();
+      List<String> names =
+          Stream.concat(Stream.of("s", "tab", "v"), shares.get(i).stream()).toList();
       try (ComparedTable table = new ComparedTable(server, "words" + i, new Random(i), names)) {
         table.mendAndCheck();
       }
@@ -137,7 +138,8 @@ final class LikeSqlTest {
       table.mendAndCheck();
     }
     table.command(admin -> admin.remove("t"));
-    assertThat(table.sql("select nspname from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
+    assertThat(table.sql("select nspname from pg_namespace where nspname ~ 'rangefence'"))
+        .isEmpty();
   }
 
   private void play(ComparedTable table, Act act) throws SQLException {
@@ -172,9 +174,11 @@ final class LikeSqlTest {
               "drop table child, elder");
       case PARTITION -> partition(table);
       case DISABLE_TRIGGERS ->
-          migrate(table, "alter table @t disable trigger user", "alter table @t enable trigger user");
+          migrate(
+              table, "alter table @t disable trigger user", "alter table @t enable trigger user");
       case RESTORE_DATA -> restore(table, false, "--data-only");
-      case RESTORE_DATA_WITHOUT_TRIGGERS -> restore(table, false, "--data-only", "--disable-triggers");
+      case RESTORE_DATA_WITHOUT_TRIGGERS ->
+          restore(table, false, "--data-only", "--disable-triggers");
       case RESTORE_DATA_OF_AN_EARLIER_FRONTING -> restore(table, true, "--data-only");
       case RESTORE_ALL -> restore(table, false, "--clean");
       case RESTORE_ALL_WITHOUT_PRIVILEGES -> restore(table, false, "--clean", "--no-acl");

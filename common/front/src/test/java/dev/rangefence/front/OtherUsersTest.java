@@ -60,14 +60,14 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  void onlyTriggersAndUninstallRunAsTheirOwner() throws Exception {
+  void onlyTriggersAndTwoFunctionsWithNoArgumentsRunAsTheirOwner() throws Exception {
     assertThat(
             owner.text(
                 """
                 select string_agg(proname, ' ' order by proname) from pg_proc
                 where prosecdef and pronamespace::regnamespace::text ~ 'rangefence'
                 """))
-        .contains("after_ddl before_ddl changed_acl flush uninstall");
+        .contains("after_ddl before_ddl changed_acl flush standbys_position uninstall");
     assertThatThrownBy(() -> analyst.run("select rangefence_guard.uninstall()"))
         .hasMessageContaining("still");
   }

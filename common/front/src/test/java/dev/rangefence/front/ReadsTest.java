@@ -277,7 +277,8 @@ final class ReadsTest extends Stage {
 
     read("acl/1");
     String sessions =
-        "select count(*) from pg_stat_activity where query ~ '[.]read' and backend_start > ?::timestamptz";
+        "select count(*) from pg_stat_activity where query ~ '[.]read' and backend_start >"
+            + " ?::timestamptz";
     assertThat(superuser.text(sessions, before)).contains("1");
   }
 

@@ -34,8 +34,10 @@ public interface FrontedStore extends AutoCloseable {
   /**
    * @param generation the one in which the value may be kept if no drop came since the call, or
    *     {@link #NO_GENERATION} if a write of the key may have been under way (F5)
+   * @param written a position in the store's log that is past the writes that made such a value
+   * @param replicated the position up to which a fail-over would keep that log
    */
-  record Filled(Bytes value, long generation) {}
+  record Filled(Bytes value, long generation, long written, long replicated) {}
 
   /** The cache servers, as the relay sees them. Any thread may call it. */
   interface Owners {

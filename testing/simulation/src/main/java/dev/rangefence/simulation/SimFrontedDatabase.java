@@ -48,6 +48,9 @@ final class SimFrontedDatabase {
   /** The server that can read nothing. */
   private String severed = "";
 
+  /** How many of the states the standby has, if there is one. */
+  private int replicated = Integer.MAX_VALUE;
+
   SimFrontedDatabase(SimWorld world, Tally tally, Map<Key, Bytes> rows) {
     this.world = world;
     this.random = world.random();
@@ -58,6 +61,17 @@ final class SimFrontedDatabase {
 
   List<Map<Key, Bytes>> states() {
     return states;
+  }
+
+  /** The standby gets all commits so far, and then no more. */
+  void replicate() {
+    replicated = states.size();
+  }
+
+  void failOver() {
+    states.add(states.get(replicated - 1));
+    replicated = Integer.MAX_VALUE;
+    closeGeneration();
   }
 
   void sever(String server) {
@@ -206,7 +220,8 @@ final class SimFrontedDatabase {
           return unreachable();
         }
         return answer(() -> intents.contains(key) ? NO_GENERATION : generation)
-            .thenCompose(probed -> answer(() -> new Filled(valueOf(key), probed)));
+            .thenCompose(probed ->
+                answer(() -> new Filled(valueOf(key), probed, states.size(), replicated)));
       }
 
       @Override

@@ -11,6 +11,7 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -68,6 +69,17 @@ final class FrontedReadsTest {
         .extracting(Versioned::value)
         .containsOnly(ROWS);
     assertThat(tally.of("fronted keys read together")).isPositive();
+  }
+
+  @Test
+  void aValueIsKeptAlthoughTheStandbyIsAlwaysBehind() {
+    for (int fill = 1; fill <= 2; fill++) {
+      database.replicate();
+      database.write(Map.of(COLD.getLast(), ROWS), Duration.ofSeconds(10));
+      world.runFor(Duration.ofSeconds(2));
+      long version = world.await(client.getAsync(COLD.getFirst())).version().value();
+      assertThat(Fronted.isFleeting(version)).isEqualTo(fill == 1);
+    }
   }
 
   /** Its keys and values together would not fit in a frame. */

@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Races that random faults seldom show, since there the next write soon drops a stale key. Here
- * nothing fails, a key is written once in a scene, and all keys are read after it.
+ * Races that random faults seldom show, since there the next write soon drops a stale key. Here no
+ * node fails, a key is written once in a scene, and all keys are read after it.
  */
 public final class FrontedStories {
   private static final int SCENES = 4;
@@ -41,7 +41,8 @@ public final class FrontedStories {
   }
 
   /**
-   * Names a key that was read stale, or gives null. The story is "moves", "rounds" or "restore".
+   * Names a key that was read stale, or gives null. The story is "moves", "rounds", "restore" or
+   * "loss".
    */
   public static @Nullable String failureOf(String story, long seed) throws IOException {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
@@ -59,6 +60,9 @@ public final class FrontedStories {
     world.await(admin.reserveFronted());
     world.runFor(Duration.ofSeconds(10));
     RangefenceClient client = Traffic.client(cluster, "reader");
+    if (story.equals("loss")) {
+      return loseACommit(client);
+    }
     String stale = staleKey(client);
     for (int scene = 1; scene <= SCENES && stale == null; scene++) {
       switch (story) {
@@ -80,6 +84,18 @@ public final class FrontedStories {
     database.write(rows(KEYS, scene), Duration.ZERO);
     world.runFor(Duration.ofSeconds(4));
     restore.run();
+  }
+
+  /** Each commit is read while the standby lacks it. It gets only the first. */
+  private @Nullable String loseACommit(RangefenceClient client) {
+    for (int commit = 1; commit <= 2; commit++) {
+      database.replicate();
+      database.write(rows(KEYS.subList(0, 1), commit), Duration.ofSeconds(10));
+      world.runFor(Duration.ofSeconds(2));
+      world.await(client.getAsync(KEYS.getFirst()));
+    }
+    database.failOver();
+    return staleKey(client);
   }
 
   private void writeDuringAMove(int scene) {

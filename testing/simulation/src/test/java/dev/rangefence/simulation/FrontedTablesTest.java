@@ -85,6 +85,16 @@ class FrontedTablesTest {
         new Mutant("simulation.SimFrontedDatabase", "isSealedAfterARestore", Mutant::returnTrue));
   }
 
+  @Test
+  void aValueIsKeptThatTheStandbyLacks() throws IOException {
+    assertCaughtBy("loss", new Mutant("cache.keys.Unreplicated", "admit", Mutant::returnTrue));
+  }
+
+  @Test
+  void aValueIsJudgedByThePositionOfTheOneBeforeIt() throws IOException {
+    assertCaughtBy("loss", new Mutant("cache.keys.Unreplicated", "forget", CodeBuilder::return_));
+  }
+
   private static void assertCaughtBy(String story, Mutant mutant) throws IOException {
     int caught = 0;
     for (long seed = 1; seed <= 6; seed++) {

@@ -57,7 +57,7 @@ final class FrontBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException {
     ClusterSpec spec = ClusterSpec.defaults().withCount(Role.GATEWAY, 0);
-    try (ApplicationDatabase database = new ApplicationDatabase("synchronous_commit=" + sync);
+    try (ApplicationDatabase database = new ApplicationDatabase("fsync=" + sync);
         LocalCluster cluster = LocalCluster.temporary(database.frontedBy(spec));
         RangefenceClient client = cluster.clientBuilder().copies(Copies.NONE).build();
         FrontAdmin admin = new FrontAdmin(database.url())) {

@@ -1,7 +1,5 @@
 package dev.rangefence.cache.keys;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.cache.owner.Tenure;
@@ -53,6 +51,7 @@ final class FrontedKeys {
   private final Shard shard;
   private final Shared shared;
   private final Map<Key, Flight> flights = new HashMap<>();
+  private final Unreplicated unreplicated = new Unreplicated();
 
   FrontedKeys(Shard shard, Shared shared) {
     this.shard = shard;
@@ -112,13 +111,16 @@ final class FrontedKeys {
 
   private void land(Key key, Flight flight, Filled filled) {
     Tenure tenure = flight.tenure;
+    long label = tenure == null ? 0 : Fronting.label(tenure.id(), flight.generation);
     boolean kept =
-        tenure != null && flight.wasProbedFree(filled) && shard.isUnbroken(tenure, key.position());
+        tenure != null
+            && flight.wasProbedFree(filled)
+            && shard.isUnbroken(tenure, key.position())
+            && unreplicated.admit(key, label, filled);
     Stored stored = new Stored(Fronted.freshVersion(kept, shard.loop().random()), filled.value());
     // It has no age: a commit may have ended just before the probe.
     long nowNanos = shard.loop().clock().nanos();
     if (kept) {
-      long label = Fronting.label(requireNonNull(tenure).id(), flight.generation);
       shard.partition().put(key, stored.version(), stored.value(), nowNanos, label, 0);
     }
     flight.readers.forEach(reader -> reader.found(stored, nowNanos));
@@ -136,6 +138,7 @@ final class FrontedKeys {
     tellHandOvers(key);
     shard.partition().remove(key);
     voidFill(key);
+    unreplicated.forget(key);
     boolean owned = shard.mayAnswer(tenure, key.position());
     return recall(key).thenApply(_ -> owned);
   }
