@@ -6,7 +6,8 @@ Independent tests found all of these.
 
 After a gateway froze, every call timed out on the same connection, though new connections reached another gateway. node-redis only rejects the call, and its pool takes the connection back.
 
-After a timeout the client now keeps the connection out of the pool, and sends a `PING`. If that has no reply within 2 s, it closes the socket and dials again.
+After a timeout the client now keeps the connection out of the pool, and sends a `PING`. If neither that nor any call gets a reply within 2 s, it closes the socket and dials again.
+At first only the `PING` counted. An independent test queued 6,000 writes ahead of it on a single connection, and 5,714 ended unknown. Replies to other code's commands still go unseen.
 Closing at the first timeout would cut a shared connection whenever a snapshot's last step had a millisecond left.
 A silent handshake is ended too, since `connectTimeout` covers only the dial. A connection that is dialling is left alone: by reading, `destroy` and `connect` would start a second loop on one queue of replies.
 A pool's new connection that is silent in its first handshake never reaches us, and keeps its place in the pool.

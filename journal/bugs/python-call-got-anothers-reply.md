@@ -10,7 +10,8 @@ A single connection has no check of the process id.
 
 ## Fix
 
-One function, `exchange`, serves reads and writes. It takes a connection off a list, and puts it back only after a whole reply. The list belongs to one process and one `Redis` object.
+One function, `exchange`, serves reads and writes. It takes a connection off a list, and puts it back only after a whole reply. The list belongs to one process and one pool.
+At first it belonged to the `Redis` object, and an independent test found that a program which makes one for each request dialled each time.
 
 | Option | Verdict |
 |---|---|

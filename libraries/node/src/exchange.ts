@@ -41,8 +41,10 @@ export function exchange(redis: Redis, words: Key[], timeout: number): Promise<R
         decided = true;
         const result = await ask(connection, words, timeout);
         resolve(result);
-        if ("cause" in result && isStuck(result.cause)) {
+        if ("cause" in result && (isTimeout(result.cause) || isLoggedOut(result.cause))) {
           await watchdog.redialIfStuck(() => redis === connection || redis.isOpen);
+        } else if ("reply" in result || result.cause instanceof ErrorReply) {
+          watchdog.replies++;
         }
       }
     };
@@ -79,14 +81,18 @@ function outcomeOf(cause: unknown, connection: Connection): typeof WriteError {
   return connection.isReady ? RefusedError : UnknownOutcomeError;
 }
 
-function isStuck(cause: unknown): boolean {
-  const loggedOut = cause instanceof ErrorReply && cause.message.startsWith("NOAUTH ");
-  return loggedOut || cause instanceof TimeoutError || cause instanceof TimeoutReadError;
+function isTimeout(cause: unknown): boolean {
+  return cause instanceof TimeoutError || cause instanceof TimeoutReadError;
+}
+
+function isLoggedOut(cause: unknown): boolean {
+  return cause instanceof ErrorReply && cause.message.startsWith("NOAUTH ");
 }
 
 /** Replaces a socket that is silent or logged out. node-redis would keep it for ever. */
 class Watchdog {
   static readonly #all = new WeakMap<Connection, Watchdog>();
+  replies = 0;
   #inHandshake = false;
   #probing = false;
 
@@ -108,7 +114,11 @@ class Watchdog {
       return;
     }
     this.#probing = true;
-    const stuck = await this.connection.sendCommand(["PING"], PROBE).then(() => false, isStuck);
+    const before = this.replies; // The PING may only be waiting behind other commands.
+    const stuck = await this.connection.sendCommand(["PING"], PROBE).then(
+      () => false,
+      (cause) => isLoggedOut(cause) || (isTimeout(cause) && this.replies === before),
+    );
     this.#probing = false;
     const { isOpen, isReady } = this.connection;
     // In any other state node-redis is dialling, and two sockets would share one queue of replies.

@@ -200,6 +200,24 @@ test("a connection that was logged out logs in again", async (t) => {
   equal((await client.get("{out}")).value, null);
 });
 
+test("a connection that is busy answering is not cut", async (t) => {
+  const relay = new Relay();
+  const redis = await createClient({ url: await relay.listen() }).connect();
+  t.after(() => redis.destroy());
+  let line: Promise<unknown> = Promise.resolve();
+  const slowly = (data: Buffer, to: Socket): void => {
+    for (const part of String(data).split(/(?=RF\.READ)/)) {
+      line = line.then(() => sleep(50)).then(() => to.write(part));
+    }
+  };
+  relay.pass = (data, to) =>
+    /RF\.|PING/.test(String(data)) ? slowly(data, to) : to.write(data);
+  const backlog = Array.from({ length: 60 }, () => new Client(redis, PATIENT).get("{busy}"));
+  const hasty = rejects(new Client(redis, { timeout: 100 }).get("{busy}"), ReadError);
+  await Promise.all([...backlog, hasty]);
+  equal(relay.links, 1);
+});
+
 test("a reply that comes late goes to nobody else", async (t) => {
   const relay = new Relay();
   const redis = await createClient({ url: await relay.listen() }).connect();

@@ -145,13 +145,16 @@ def test_threads_share_as_many_connections_as_the_pool_allows(tag: str) -> None:
     pool = redis.BlockingConnectionPool.from_url(
         URL, max_connections=1, timeout=None, redis_connect_func=log_in
     )
-    plain = redis.Redis(connection_pool=pool)
-    Client(plain).get(tag)
+
+    def client() -> Client:
+        return Client(redis.Redis(connection_pool=pool))
+
+    client().get(tag)
     with ThreadPoolExecutor(8) as threads:
-        list(threads.map(lambda _: assert_own_replies(Client(plain), tag), range(100)))
+        list(threads.map(lambda _: assert_own_replies(client(), tag), range(100)))
     assert len(dialled) == 1
-    Client(plain).close()
-    assert_own_replies(Client(plain), tag)
+    client().close()
+    assert_own_replies(client(), tag)
     assert len(dialled) == 2
 
 

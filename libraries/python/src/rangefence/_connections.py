@@ -9,7 +9,7 @@ import os
 from contextlib import suppress
 from queue import Empty, SimpleQueue
 from typing import Any
-from weakref import WeakKeyDictionary, WeakSet
+from weakref import WeakSet
 
 from redis import ConnectionPool, Redis
 from redis.connection import Connection
@@ -64,13 +64,12 @@ class Connections:
                 self.idle.pop().disconnect()
 
 
-_BY_REDIS: WeakKeyDictionary[Redis, Connections] = WeakKeyDictionary()
-
-
 def connections_of(redis: Redis) -> Connections:
-    connections = _BY_REDIS.get(redis)
+    """They are kept on the pool, so that all its users share them, and they end with it."""
+    pool = redis.connection_pool
+    connections: Connections | None = vars(pool).get("_rangefence")
     if connections is None or connections.pid != os.getpid():
-        connections = _BY_REDIS[redis] = Connections(redis.connection_pool)
+        connections = vars(pool)["_rangefence"] = Connections(pool)
     return connections
 
 
