@@ -2,14 +2,10 @@ package dev.rangefence.cli.data;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.ClosedCluster;
-import dev.rangefence.cli.common.LostTablets;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
-import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.raft.Folders;
-import dev.rangefence.store.backup.ClusterView;
 import dev.rangefence.store.directory.Reconciliation;
-import dev.rangefence.store.directory.StorageOverview;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -21,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -100,40 +97,36 @@ public final class ExportCommand extends TargetedCommand {
   }
 
   private void export(OutputStream sink) throws IOException {
-    StorageOverview overview = StorageOverview.EMPTY;
-    if (withoutMissing) {
-      ClosedCluster.refuse(target.admin());
-      overview = LostTablets.confirm(target.storage());
-    }
-    if (overview.leaderless().isEmpty()) {
-      export(new Scan(target.client(timeout))::next, true, sink);
+    if (!withoutMissing) {
+      export(new Scan(target.client(timeout))::next, () -> true, sink);
       return;
     }
-    ClusterAccess access = target.access();
-    ClusterView view = ClusterView.open(access.network(), access.loop(), overview, true).join();
-    try {
-      export(new ViewScan(view)::next, view.missing().isEmpty(), sink);
-      System.err.println("the export lacks " + Reconciliation.describe(view.missing()));
-    } finally {
-      view.close().join();
+    ClosedCluster.refuse(target.admin());
+    try (SurvivorScan scan = new SurvivorScan(target, timeout)) {
+      export(scan::next, () -> scan.missing().isEmpty(), sink);
+      if (!scan.missing().isEmpty()) {
+        System.err.println("the export lacks " + Reconciliation.describe(scan.missing()));
+      }
     }
   }
 
   /** An export that is not {@code whole} gets no mark at its end, like one that was cut short. */
-  private static void export(Supplier<Page.@Nullable Item> scan, boolean whole, OutputStream sink)
+  private static void export(
+      Supplier<Page.@Nullable Item> scan, BooleanSupplier whole, OutputStream sink)
       throws IOException {
     ObjectMapper json = new ObjectMapper();
     OutputStream out = new BufferedOutputStream(sink, 1 << 16);
     Progress progress = new Progress("exported", 0);
     Page.Item item = scan.get();
-    if (item == null && whole) {
+    if (item == null && whole.getAsBoolean()) {
       out.write(json.writeValueAsBytes(Line.NO_KEYS));
       out.write('\n');
     }
     for (long number = 1; item != null; number++) {
       Page.Item next = scan.get();
       Line line = Line.of(item.key(), item.value(), item.version());
-      out.write(json.writeValueAsBytes(line.exported(number, next == null && whole)));
+      out.write(
+          json.writeValueAsBytes(line.exported(number, next == null && whole.getAsBoolean())));
       out.write('\n');
       progress.add(item.value().length());
       item = next;

@@ -3,7 +3,6 @@ package dev.rangefence.cli.data;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.client.Page.Item;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
@@ -19,10 +18,11 @@ final class ViewScan {
   private final ClusterView view;
   private final Deque<Key> keys = new ArrayDeque<>();
   private final Deque<Stored> values = new ArrayDeque<>();
-  private @Nullable Cursor cursor = Cursor.over(Interval.ALL);
+  private @Nullable Cursor cursor;
 
-  ViewScan(ClusterView view) {
+  ViewScan(ClusterView view, Cursor from) {
     this.view = view;
+    this.cursor = from;
   }
 
   /** Null after the last key. */
