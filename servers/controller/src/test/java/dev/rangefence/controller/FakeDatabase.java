@@ -149,6 +149,18 @@ final class FakeDatabase {
     };
   }
 
+  /** Returns what leads the address back to this very server, which has run on meanwhile. */
+  Runnable keepRunning() {
+    Runnable contents = copy();
+    long instanceThen = instance;
+    long lineageThen = lineage;
+    return () -> {
+      contents.run();
+      instance = instanceThen;
+      lineage = lineageThen;
+    };
+  }
+
   /** Puts in place the database from which this one was restored, with every count higher. */
   void meetTheFormerDatabase() {
     failOver();

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real controllers and agents on a database that restarts, fails over and goes back (H2 to H9). */
 class HistoryTest {
@@ -89,6 +90,27 @@ class HistoryTest {
     cluster.await(accepted);
     cluster.settle(seconds(5));
     assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
+  void aConsentDoesNotCoverALossThatHasGrownSinceItWasShown() {
+    start(1);
+    Runnable formerPrimary = database.keepRunning();
+    database.rollBack(1);
+    database.failOver();
+    Runnable promoted = database.keepRunning();
+    cluster.runFor(seconds(1));
+    Loss shown = cluster.await(cluster.admin.loss()).orElseThrow();
+    formerPrimary.run();
+    cluster.runFor(seconds(5));
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+    promoted.run();
+    cluster.runFor(seconds(1));
+
+    assertThatThrownBy(() -> cluster.await(cluster.admin.acceptLoss(shown)))
+        .hasMessageContaining("look again");
+    assertRefused();
+    assertThat(acceptLoss()).isEqualTo(shown.commits() + 1);
   }
 
   @Test
@@ -513,6 +535,19 @@ class HistoryTest {
 
     cluster.runFor(seconds(10));
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("every disk and every memory that knew of the commit is gone")
+  void aRecoveryNoticesARollbackThoughEveryServerHasRestarted() {
+    start(1);
+    loseControllersAndServers(() -> {
+      database.rollBack(1);
+      database.forgiveLoss(); // Or the fake itself would stop the recovery.
+    });
+
+    assertThatThrownBy(() -> cluster.await(cluster.admin.recover()))
+        .hasMessageContaining("accept-loss");
   }
 
   @ParameterizedTest

@@ -210,7 +210,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Finds out whether the database lacks acknowledged commits (H3, H6), and changes nothing. */
   public CompletableFuture<Optional<AdminMessage.Loss>> loss() {
-    return ask(new AdminMessage.AcceptLoss(0), AdminMessage.class)
+    return ask(AdminMessage.AcceptLoss.QUESTION, AdminMessage.class)
         .thenApply(reply -> {
           if (reply instanceof AdminMessage.NotCreated) {
             throw new AdminException(Kind.REFUSED, AdminMessage.NotCreated.ADVICE);
@@ -219,7 +219,7 @@ public final class AdminClient implements AutoCloseable {
         });
   }
 
-  /** Gives up what {@link #loss} found. It is refused if the database has been replaced since. */
+  /** Gives up what {@link #loss} found. It is refused if the database or its loss has changed. */
   public CompletableFuture<Void> acceptLoss(AdminMessage.Loss loss) {
     return order(new AdminMessage.AcceptLoss(loss.instance()));
   }

@@ -107,16 +107,28 @@ public sealed interface AdminMessage {
   @Tag(72)
   record ReserveFronted() implements AdminMessage {}
 
-  /** Gives up what this instance of the database lacks. For any other, it gets {@link Loss}. */
+  /**
+   * Gives up the {@link Loss} that has this {@code instance}. Otherwise it gets the present one.
+   */
   @Tag(30)
-  record AcceptLoss(long instance) implements AdminMessage {}
+  record AcceptLoss(long instance) implements AdminMessage {
+    public static final AcceptLoss QUESTION = new AcceptLoss(0);
+  }
 
   /**
    * The database is refused, since it lacks at least so many acknowledged commits (H3). With 0,
    * absent cache servers may still be using a former one (H6).
    */
   @Tag(60)
-  record Loss(long instance, long commits) implements AdminMessage {}
+  record Loss(long instance, long commits) implements AdminMessage {
+    /** Odd, so that no two counts give one database the same name. */
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+    /** Names the instance together with the count, so that a consent covers no larger loss. */
+    public static Loss of(long instanceId, long commits) {
+      return new Loss(instanceId + commits * SPREAD, commits);
+    }
+  }
 
   /**
    * Asks whether the controllers need rebuilding from storage, and gets {@link Unsound} if so. If

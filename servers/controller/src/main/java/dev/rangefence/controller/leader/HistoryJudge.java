@@ -150,13 +150,16 @@ final class HistoryJudge {
     return ruled != null && ruled.ruling() instanceof Ruling.Closed;
   }
 
-  /** Says what the database lacks, or gives that up if the request names its instance. */
+  /** Says what the database lacks, or gives that up if the request names just that loss. */
   AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
-    if (lacking != null && lacking.id() != request.instance()) {
+    if (lacking != null
+        && (lacking.id() != lossAcceptedOn || request.equals(AdminMessage.AcceptLoss.QUESTION))) {
       boolean lacks = lacking.inLifeOf(acknowledged).objection(acknowledged) != null;
       long commits = lacks ? Math.max(1, lacking.mark().commitsBehind(acknowledged)) : 0;
-      return new AdminMessage.Loss(lacking.id(), commits);
-    } else if (lacking != null) {
+      AdminMessage.Loss loss = AdminMessage.Loss.of(lacking.id(), commits);
+      if (loss.instance() != request.instance()) {
+        return loss;
+      }
       lossAcceptedOn = lacking.id();
     }
     return verdict();

@@ -74,9 +74,12 @@ public final class DatabaseCheck {
 
   /** Null if there is no such loss. Otherwise it says how large it is, or gives it up. */
   public @Nullable AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
-    if (lacking != null && lacking.id() != request.instance()) {
-      return new AdminMessage.Loss(lacking.id(), Math.max(1, lacking.mark().commitsBehind(heard)));
-    } else if (lacking != null) {
+    if (lacking != null) {
+      var loss =
+          AdminMessage.Loss.of(lacking.id(), Math.max(1, lacking.mark().commitsBehind(heard)));
+      if (loss.instance() != request.instance()) {
+        return loss;
+      }
       lossAcceptedOn = lacking.id();
       noteLoss(null, null);
     }
