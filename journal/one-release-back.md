@@ -30,4 +30,4 @@ The bound on an absence needed no rule here. The client no longer takes a versio
 
 ## What is left
 
-A client of 0.2.0 or 0.3.0 with read leases does not count recalls (R6), and its reads look the same as those of 0.3.2. That is a bug of the old library under a full heap, which no server can see. The changelog says to upgrade those libraries.
+A client of 0.2.0 or 0.3.0 with read leases does not count recalls (R6), and its reads look the same as those of 0.3.2. That is a bug of the old library under a full heap, which no server can see. The changelog says to upgrade those libraries. Since 0.4.1 [they get no leases](bugs/old-clients-may-miss-a-recall.md).
