@@ -61,8 +61,30 @@ final class MovingInIT {
             .isEqualTo("{\"role\":\"none\"}");
         assertThatThrownBy(() -> sql.execute("delete from grants"))
             .isInstanceOf(SQLException.class);
+        app.rollback();
+        sql.execute("set session_replication_role = replica"); // As tools that replicate do.
+        assertThatThrownBy(() -> sql.execute("delete from grants"))
+            .hasMessageContaining("has moved");
+        app.rollback();
+
+        app.setAutoCommit(true);
+        sql.execute("drop function moved cascade");
+        subscribe(sql, database);
+        assertThat(follow(folder, database, cluster).waitFor()).isNotZero();
+        assertThat(folder.resolve("log")).content().contains("at its publisher");
       }
     }
+  }
+
+  /** A subscription's writes fire no trigger of a statement, and commit at the publisher anyway. */
+  private static void subscribe(Statement subscriber, LocalPostgres database) throws SQLException {
+    database.sql("create table grants (role text); create publication feed for table grants");
+    subscriber.execute(
+        """
+        create subscription feed connection 'host=127.0.0.1 port=%d user=rangefence dbname=postgres'
+        publication feed with (enabled = false, create_slot = false, slot_name = none)
+        """
+            .formatted(database.port()));
   }
 
   private static Process follow(Path folder, LocalPostgres database, LocalCluster cluster)
