@@ -222,10 +222,7 @@ final class Schema {
     int major = connection.getMetaData().getDatabaseMajorVersion();
     require(major >= OLDEST_SERVER, "it is older than version " + OLDEST_SERVER);
     if (!first(connection, "show synchronous_standby_names").isEmpty()) {
-      require(
-          alwaysAwaitsStandby(major, connection.getMetaData().getDatabaseMinorVersion()),
-          "after a restart it can confirm commits that its standby lacks; update it to %d.%d or later"
-              .formatted(major, OLDEST_WITH_STANDBY.get(major)));
+      checkReleaseForStandby(connection);
       require(
           !first(connection, "show max_wal_senders").equals("0"),
           "max_wal_senders is 0, so no commit would wait for the synchronous standby");
@@ -235,6 +232,14 @@ final class Schema {
           !first(connection, "show " + setting).equals("off"),
           setting + " is off, so a crash could lose acknowledged writes");
     }
+  }
+
+  static void checkReleaseForStandby(Connection connection) throws SQLException {
+    int major = connection.getMetaData().getDatabaseMajorVersion();
+    require(
+        alwaysAwaitsStandby(major, connection.getMetaData().getDatabaseMinorVersion()),
+        "after a restart it can confirm commits that its standby lacks; update it to %d.%d or later"
+            .formatted(major, OLDEST_WITH_STANDBY.get(major)));
   }
 
   static boolean alwaysAwaitsStandby(int major, int minor) {

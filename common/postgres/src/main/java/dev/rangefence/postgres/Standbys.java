@@ -36,6 +36,7 @@ final class Standbys implements AutoCloseable {
     if (instance == proven || first(watcher, "select rangefence.awaited_standbys()").equals("0")) {
       return;
     }
+    Schema.checkReleaseForStandby(watcher);
     Connection probe = hosts.getConnection();
     Thread.ofVirtual().name("postgres-probe").start(() -> commitUntilClosed(probe, instance));
     try {

@@ -17,8 +17,10 @@ import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +35,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.jdbc.PgConnection;
+import org.postgresql.jdbc.PgDatabaseMetaData;
 
 /** What a standby can vouch for (H6), and what a primary may still say once it has a rival (H7). */
 @Timeout(120)
@@ -106,6 +110,41 @@ class PromotionsTest {
       assertThat(node.<Sighting>await(s -> s.admit(former, 0, TOKEN.next().next())))
           .isInstanceOf(Sighting.Unreachable.class);
       Servers.pause();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a successor is sought only when an admission fails, or commits are lacking")
+  void alsoIfItNeverRestarted() {
+    name("*");
+    assertThat(admit()).isInstanceOf(Instance.class);
+    node.admit();
+    long former = node.instance().id();
+    promoteOnceCaughtUp();
+
+    assertThat(node.write("door", 2, "revoked")).isNotEqualTo(APPLIED);
+    node.store.reviewStandbys(former);
+    node.look();
+
+    assertThat(node.instance().id()).as("the instance that it turns to").isNotEqualTo(former);
+  }
+
+  @Test
+  @ExpectedToFail("a server cannot tell a restored backup elsewhere from dead controllers")
+  void aServerThatIsCutOffStopsOnceTheClusterGoesOnFromABackup() throws IOException {
+    try (LocalPostgres former = Servers.start(folder.resolve("former"));
+        Node cutOff = new Node(former.url())) {
+      cutOff.install(TOKEN);
+      assertThat(cutOff.write("door", 1, "granted")).isEqualTo(APPLIED);
+      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+      former.backUpTo(folder.resolve("backup"), false);
+      another = Servers.start(folder.resolve("backup"));
+      try (Node leader = new Node(another.url())) {
+        long restored = leader.instance().id();
+        leader.await(s -> s.beginLife(restored, 9, new Token(9)));
+      }
+
+      assertThatThrownBy(() -> cutOff.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
     }
   }
 
@@ -539,6 +578,36 @@ class PromotionsTest {
           assertThatCode(() -> standbys.proveWait(watcher, instance)).doesNotThrowAnyException();
         }
       }
+    }
+  }
+
+  @Test
+  void aReleaseThatSkipsItsStandbyIsRefusedAlsoIfThatIsNamedLater() throws SQLException {
+    name("*");
+    Hosts hosts = Connections.to(primary.url(), null);
+    try (Connection real = hosts.getConnection();
+        Standbys standbys = new Standbys(hosts)) {
+      DatabaseMetaData old =
+          new PgDatabaseMetaData(real.unwrap(PgConnection.class)) {
+            @Override
+            public int getDatabaseMajorVersion() {
+              return 15;
+            }
+
+            @Override
+            public int getDatabaseMinorVersion() {
+              return 12;
+            }
+          };
+      Object watcher =
+          Proxy.newProxyInstance(
+              Thread.currentThread().getContextClassLoader(),
+              new Class<?>[] {Connection.class},
+              (_, method, arguments) ->
+                  method.getName().equals("getMetaData") ? old : method.invoke(real, arguments));
+
+      assertThatThrownBy(() -> standbys.proveWait((Connection) watcher, node.instance().id()))
+          .hasMessageContaining("update it to 15.13");
     }
   }
 
