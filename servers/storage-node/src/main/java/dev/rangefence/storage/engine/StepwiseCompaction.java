@@ -4,12 +4,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.TableProperties;
 
 /**
  * Compacts a database whose disk has no room for a second copy of its tables. A compaction writes
@@ -42,8 +44,13 @@ final class StepwiseCompaction {
             .toList();
     int bottom = db.numberLevels() - 1;
     boolean waiting = false;
+    // A table's own count of deletes is 0 until RocksDB happens to load it.
+    Map<String, TableProperties> properties = db.getPropertiesOfAllTables();
     for (LiveFileMetaData table : all.reversed()) {
-      if (table.numDeletions() == 0 || table.level() == bottom) {
+      TableProperties counts = properties.get(table.path() + table.fileName());
+      if (counts == null) {
+        return true; // It has just been compacted, so the list is out of date.
+      } else if (counts.getNumDeletions() == 0 || table.level() == bottom) {
         continue;
       }
       // The tables of level 0 overlap, and cannot be cut there, so they go down one level together.

@@ -8,11 +8,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -70,6 +72,31 @@ final class ReclaimerTest {
       assertThat(freeBytes()).isGreaterThanOrEqualTo(wantedBytes);
       for (int i = 0; i < KEYS; i++) {
         assertThat(db.get(key(i))).isEqualTo(i % stride == first ? null : value(i));
+      }
+    }
+  }
+
+  /** With a limit on open files, RocksDB counts the deletes of only 20 tables as it opens. */
+  @Test
+  void deletesFromBeforeARestartAreSunkToo() throws RocksDBException {
+    try (Options options =
+            new Options()
+                .setCreateIfMissing(true)
+                .setDisableAutoCompactions(true)
+                .setMaxOpenFiles(500);
+        FlushOptions flush = new FlushOptions()) {
+      try (RocksDB db = RocksDB.open(options, folder.toString())) {
+        db.put(key(0), value(0));
+        db.compactRange();
+        db.delete(key(0));
+        for (int i = 1; i <= 100; i++) {
+          db.put(key(i), value(i));
+          db.flush(flush);
+        }
+      }
+      try (RocksDB db = RocksDB.open(options, folder.toString())) {
+        assertThat(new StepwiseCompaction(db).sinkDeletes(RESERVE_BYTES)).isTrue();
+        assertThat(db.getLiveFilesMetaData()).noneMatch(table -> table.level() == 0);
       }
     }
   }
