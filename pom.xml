@@ -206,7 +206,7 @@
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-launcher</artifactId>
+        <artifactId>rangefence-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-launcher</artifactId>
+      <artifactId>rangefence-server</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
@@ -87,6 +87,19 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <!-- Tells the script which jar is this release's, among those that others have left. -->
+          <execution>
+            <id>name-the-servers-jar</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>rangefence-server</includeArtifactIds>
+              <prefix>.</prefix>
+              <outputFile>${project.build.directory}/lib/server-jar.txt</outputFile>
             </configuration>
           </execution>
         </executions>

@@ -10,6 +10,10 @@
       <source>${project.basedir}/../cli/target/lib/rangefence.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
+    <file>
+      <source>${project.basedir}/../cli/target/lib/server-jar.txt</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
   </files>
 
   <dependencySets>

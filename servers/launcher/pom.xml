@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
-  <artifactId>rangefence-launcher</artifactId>
+  <artifactId>rangefence-server</artifactId>
   <description>The main class of every server, and what all commands share.</description>
 
   <dependencies>

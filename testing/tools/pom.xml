@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-launcher</artifactId>
+      <artifactId>rangefence-server</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>

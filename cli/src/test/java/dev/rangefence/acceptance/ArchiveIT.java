@@ -33,6 +33,8 @@ class ArchiveIT {
   @BeforeAll
   static void unpack() throws IOException {
     home = Files.createDirectory(root.resolve("a folder with spaces"));
+    // A later release has been here, and every test must pass beside what it has left.
+    Files.createFile(Files.createDirectory(home.resolve("lib")).resolve("rangefence-server-9.jar"));
     Cli.of("tar")
         .ok("-xzf", System.getProperty("rangefence.archive"), "-C", home, "--strip-components=1");
     Files.createSymbolicLink(root.resolve("rangefence"), home.resolve("bin/rangefence"));
@@ -41,6 +43,12 @@ class ArchiveIT {
   @AfterEach
   void stopNodes() {
     nodes.forEach(node -> node.destroyForcibly().onExit().join());
+  }
+
+  /** The scripts of 0.4.0 and earlier run the last jar of that name, whatever its release. */
+  @Test
+  void anEarlierReleaseThatIsUnpackedOverThisOneFindsNoJarOfItToRun() {
+    assertThat(home.resolve("lib")).isDirectoryNotContaining("glob:**/rangefence-launcher-*.jar");
   }
 
   @Test
