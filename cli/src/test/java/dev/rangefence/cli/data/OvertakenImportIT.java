@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** An import into an open cluster, beside applications that write. */
@@ -72,6 +73,17 @@ class OvertakenImportIT {
 
     assertThat(cli.ok("get", "bob").out()).isEqualTo("revoked");
     assertThat(cli.ok("get", "cy").out()).isEqualTo("editor");
+  }
+
+  @Test
+  @ExpectedToFail("--if-absent cannot tell a deleted key from one that never was")
+  void norDoesItUndoADeleteFromThen(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("jo"));
+    cli.ok("put", "jo", "editor");
+
+    importOvertaken(file, () -> cli.ok("delete", "jo"));
+
+    cli.run("get", "jo").exits(1);
   }
 
   /** A write that is acknowledged and not sent stands in for one whose loss was accepted. */

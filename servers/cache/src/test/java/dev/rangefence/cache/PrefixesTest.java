@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that a link asks for, waits for or holds outlasts its user's prefix. */
 final class PrefixesTest extends Story {
@@ -185,6 +186,21 @@ final class PrefixesTest extends Story {
 
     assertThat(b.owner().complaints)
         .containsExactly(Key.of("sales/first").position(), Key.of("sales/second").position());
+  }
+
+  @Test
+  @ExpectedToFail("one backup read lets a user with a prefix complain of its owner without limit")
+  void norDoesItCountForMoreReadsThanThatUserMade() {
+    RawClient ofB = clientOf(b);
+    ofB.restrictTo("sales/");
+    Key key = Key.of("sales/k");
+    await(ofB.read(true, List.of(new RawClient.Ask(key, Version.ABSENT, false))).getFirst());
+    for (int i = 0; i < 100; i++) {
+      ofB.call(new Request.Complaint(key.position(), 1));
+    }
+    settle();
+
+    assertThat(b.owner().complaints).hasSizeLessThan(2);
   }
 
   private static Request.Pause pause(long reader, int termMillis) {

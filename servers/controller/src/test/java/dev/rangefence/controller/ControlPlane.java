@@ -44,7 +44,7 @@ final class ControlPlane {
 
   final SimWorld world;
   final FakeRaft raft;
-  final MemoryStorage storage = new MemoryStorage();
+  MemoryStorage storage = new MemoryStorage();
   final Wire.Tablets tablets = new Wire.Tablets();
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final AdminClient admin;

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A storage group that does not answer takes out its own positions, and no others (I7, L12). */
 class SilentGroupTest extends Story {
@@ -81,6 +82,20 @@ class SilentGroupTest extends Story {
     cluster.runUntil(() -> HEALTHY.stream().allMatch(cluster::takesWrites), seconds(6));
     answer();
     cluster.settle(seconds(5));
+  }
+
+  @Test
+  @ExpectedToFail("a new leader that alone cannot reach one group keeps the lead")
+  void aDeadOwnersRangeIsTakenOverThoughTheLeaderAloneCannotReachItsGroup() {
+    silenceForControllers();
+    restartControllers();
+    cluster.runFor(seconds(5));
+    answer();
+    cluster.wires.get(cluster.leader()).silent.add(GROUP);
+    a.process.crash();
+    cluster.runFor(seconds(30));
+
+    assertThat(takenOver()).as("taken over").isTrue();
   }
 
   @Test

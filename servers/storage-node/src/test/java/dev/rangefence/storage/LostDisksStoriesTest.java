@@ -14,6 +14,7 @@ import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.backup.ClusterView;
 import dev.rangefence.store.directory.NodeMessage;
+import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletRoute;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G15: a group goes back or is lost, and the controllers are emptied to go on without it. */
 final class LostDisksStoriesTest {
@@ -224,6 +226,27 @@ final class LostDisksStoriesTest {
     world.wires().heal();
     world.runFor(Duration.ofSeconds(10));
     down.subList(1, down.size()).forEach(storage::start);
+
+    assertWholeWithout(List.of());
+  }
+
+  @Test
+  @ExpectedToFail("an order that was sent under the word is carried out whenever it arrives")
+  void soDoesOneWhoseOrderIsHeldOnItsWay() {
+    List<String> down = membersOf(tablet.group());
+    restartWithout(down, Map.of());
+    world
+        .wires()
+        .holdAt(
+            "controller-*",
+            "storage-*",
+            sent -> sent instanceof NodeMessage.ToGroup to && to.order() instanceof Order.Adopt);
+    giveUp(true);
+    assertThat(look().changes()).isEmpty();
+
+    down.forEach(storage::start);
+    world.wires().heal();
+    world.runFor(Duration.ofSeconds(10));
 
     assertWholeWithout(List.of());
   }

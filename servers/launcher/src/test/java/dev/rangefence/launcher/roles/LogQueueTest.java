@@ -8,6 +8,7 @@ import java.io.PrintStream;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogQueueTest {
   private final CompletableFuture<Void> reading = new CompletableFuture<>();
@@ -37,5 +38,17 @@ class LogQueueTest {
     queue.drain();
     assertThat(pipe.toString(UTF_8)).startsWith("first\n").contains("dropped").endsWith("last\n");
     assertThat(queue.problem()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("audit lines share the queue, which drops what finds no room")
+  void aFloodOfOtherLinesPushesOutNoAuditLine() {
+    LogQueue queue = new LogQueue(new PrintStream(pipe, true, UTF_8));
+    queue.write(new byte[LogQueue.MAX_BYTES], 0, LogQueue.MAX_BYTES);
+    queue.lines().println("act by user ada: Drain: Done");
+    reading.complete(null);
+    queue.drain();
+
+    assertThat(pipe.toString(UTF_8).replace("\0", "")).contains("act by user ada");
   }
 }
