@@ -160,7 +160,7 @@ public final class DatabaseDisasters {
   }
 
   CompletableFuture<?> answer(Optional<Loss> loss) {
-    if (loss.isEmpty() || loss.get().instance() != database.now().id()) {
+    if (loss.isEmpty() || !loss.get().equals(Loss.of(database.now().id(), loss.get().commits()))) {
       return completedFuture(null);
     } else if (!everReplaced) {
       wrongAnswers.add(new Violation(Check.RECOVERY, "a plain restart needs an operator"));
