@@ -31,7 +31,8 @@ The plan stores this as a mark under the group's negated id. That is a trick, bu
 |---|---|
 | Any group that the plan lacks | Controllers that alone were restored lack groups too, and must adopt them unaided |
 | Two reports that show one position in two groups | Reports are of different moments, so any move can look like that |
-| **An unknown group without a leader, while the known ones have every position** | Chosen. If it gets a leader and has no tablets, it is adopted and the dispute ends |
+| An unknown group without a leader, while the known ones have every position | Tried, and too narrow: see below |
+| **An unknown group with data and no leader** | Chosen. If it gets a leader and overlaps no other group, it is adopted and the dispute ends |
 | **An overlap that the leaders confirm: one, the other, and the first again** | Chosen. A tablet never returns at its old generation, so both had it at one instant. It replaces the rule that silently dropped the older copy |
 | **A cache server's mark for a group that no storage node has seen** | Chosen. Its mark alone is not enough, since an old plan also lacks groups that have come and gone |
 
@@ -45,6 +46,8 @@ We first only halted the controllers, as for a stopped group. On real processes 
 Storage nodes now hear of the dispute with their duties, and answer for no key. That also stops a cache server that cannot reach the controllers. A node keeps that in an empty file, for a restart while no controller answers.
 The same mistake was in the older stop by a reminder: one group stopped, and the others, which had gone back with it, could still be read. They now stop for as long as that objection lasts.
 
+We also first waited until the known groups had every position. With one added node, that node was a member of two old groups too, and brought them up to date. They then lacked the tablets that they had given to the unknown group, so no dispute began, and the third group served 12 old values.
+
 We did not add a second check where the log's tail is cut. JRaft has dropped the entries from memory by then, and no leader beyond a leap gets that far without having confirmed the entry.
 
 ## The price
@@ -52,7 +55,8 @@ We did not add a second check where the log's tail is cut. JRaft has dropped the
 - One small synced file each second for each replica that takes writes.
 - A replica is deleted one or two reports later, which is 0.2 to 0.4 s.
 - One forgotten storage node stops a cluster that was created anew on purpose, until `disown`.
-- So does a replica of a group that retired while its node was away, if the controllers have since lost all knowledge of that group.
+- Controllers that alone were restored stop all of storage, not just a part, while a group that they lack has no leader.
+- The cluster also stops at a replica of a group that retired while its node was away, if the controllers have since lost all knowledge of that group.
 
 ## What is left
 

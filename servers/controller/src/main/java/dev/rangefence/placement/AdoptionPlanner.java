@@ -87,17 +87,14 @@ final class AdoptionPlanner {
             .flatMap(known -> Stream.ofNullable(plan.groups.get(known.group())))
             .distinct()
             .filter(other -> reports.lead(other) == null)
+            .filter(other -> !reports.hasLostItsMajority(other))
             .anyMatch(other -> fate == Fate.Kind.STRANGER || isStarting(reports, other));
   }
 
   private static boolean isStarting(NodeReports reports, GroupPlan group) {
     return !reports.hasHeardForARound()
-        || (!reports.hasLostItsMajority(group)
-            && 2
-                    * group.members().stream()
-                        .filter(it -> reports.hasTakenPart(it, group.id()))
-                        .count()
-                > group.members().size());
+        || (2 * group.members().stream().filter(it -> reports.hasTakenPart(it, group.id())).count()
+            > group.members().size());
   }
 
   private static GroupPlan adopt(int id, @Nullable GroupPlan planned, Lead lead) {

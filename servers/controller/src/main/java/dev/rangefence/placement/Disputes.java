@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Looks for signs of another history than the plan's, for one term, and puts them on record (G18).
  * The controllers halt for as long as one stands, even if its node falls silent again.
  *
- * <p>A plan may merely be out of date (G13). But then a group that it lacks has tablets which the
- * others lack, or soon has a leader and is adopted. And within one history no two groups ever have
- * a position at once (G7).
+ * <p>A plan may merely be out of date (G13). But then a group that it lacks gets a leader and is
+ * adopted, which ends that dispute. And within one history no two groups ever have a position at
+ * once (G7).
  */
 final class Disputes {
   /** Two groups' tablets that overlap. Reports are of different moments, so it may be a move. */
@@ -126,13 +126,14 @@ final class Disputes {
 
   /** Goes on with the plan's history. The other's groups end, and so their files are set aside. */
   CompletableFuture<Void> disown(Dispute dispute) {
-    if (dispute.groups().stream().anyMatch(it -> plan.groups.containsKey(it.group()))) {
+    if (dispute.groups().stream()
+        .anyMatch(it -> plan.groups.containsKey(it.group()) || !reports.hasEveryPosition())) {
       return CompletableFuture.failedFuture(
           new StorageAdminException(
               StorageAdminException.Kind.REFUSED,
-              "the controllers cannot tell the two histories' groups apart, so nothing was changed."
-                  + " Relabel the disks that you keep, as \"Two histories\" in deployment.md"
-                  + " says"));
+              "the controllers' own groups are of both histories, or do not answer for every key,"
+                  + " so nothing was changed. Start all their nodes. Relabel the disks that you"
+                  + " keep if that does not help, as \"Two histories\" in deployment.md says"));
     }
     List<CompletableFuture<Void>> steps = new ArrayList<>();
     dispute.groups().forEach(it -> steps.add(leader.decide(new Decision.EndGroup(it.group()))));
@@ -186,7 +187,8 @@ final class Disputes {
 
   private Set<Integer> strangers() {
     Set<Integer> found = new TreeSet<>();
-    if (reports.hasHeardForARound()) {
+    usedByCaches.keySet().removeIf(plan::knows);
+    if (!usedByCaches.isEmpty() && reports.hasHeardForARound() && reports.hasEveryPosition()) {
       // A storage node that saw the group has not gone back since, and would show any other
       // history.
       found.addAll(usedByCaches.keySet());
@@ -200,7 +202,7 @@ final class Disputes {
           }
         });
     found.removeIf(this::isAccountedFor);
-    return found.isEmpty() || reports.hasEveryPosition() ? found : Set.of();
+    return plan.directory.isEmpty() ? Set.of() : found;
   }
 
   /** A group with a leader says what it has, and is then adopted or found to overlap. */

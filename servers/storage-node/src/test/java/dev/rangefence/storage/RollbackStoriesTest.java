@@ -73,11 +73,38 @@ final class RollbackStoriesTest {
     putDisksBack();
     storage.restartCache();
 
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+
     start(NEW);
+    start(SimStorage.CONTROLLERS);
     start(OLD);
 
     assertThat(storage.disputed).as("the dispute").isTrue();
     assertThatThrownBy(this::disown).hasMessageContaining("Relabel");
+  }
+
+  @Test
+  void alsoIfAnOldGroupKeptItsLaterLogAndSoLacksTheTabletsThatItGaveAway() {
+    grow(15);
+    snapshot.remove("group-1");
+    goBack();
+
+    start(List.of("storage-4"));
+
+    assertThat(storage.disputed).isTrue();
+    assertThatThrownBy(this::disown).hasMessageContaining("Relabel");
+  }
+
+  @Test
+  void controllersThatAloneWentBackGoOnByThemselvesOnceTheNewGroupsHaveLeaders() {
+    grow(16);
+    snapshot.keySet().retainAll(List.of("placement"));
+    goBack();
+
+    NEW.forEach(node -> start(List.of(node)));
+
+    assertThat(storage.disputed).isFalse();
+    assertThat(KEYS).allMatch(key -> storage.read(key).version().equals(Version.of(token, 2)));
   }
 
   @Test
