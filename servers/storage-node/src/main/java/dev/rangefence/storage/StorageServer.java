@@ -212,6 +212,11 @@ public final class StorageServer {
       if (group != null) {
         return group.noteOnRecord(through).thenApply(TransferMessage.Noted::new);
       }
+    } else if (request instanceof TransferMessage.SaveFor(GroupMark mark)) {
+      Group group = groups.get(mark.group());
+      if (group != null) {
+        return group.saveForLeader(mark).thenApply(TransferMessage.Saved::new);
+      }
     }
     return completedFuture(new TryAgain(null));
   }

@@ -38,6 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class StorageStoriesTest {
   private static final Key KEY = Key.of("door");
@@ -499,6 +500,24 @@ final class StorageStoriesTest {
         .hasSize(nodes)
         .allMatch(share -> share > 0.8 && share < 1.2);
     return overview;
+  }
+
+  @Test
+  @ExpectedToFail("a name stays drained until it has been silent for gone-after")
+  void aNewNodeUnderTheNameOfOneThatWasDrainedAndStoppedTakesData() {
+    storage.up();
+    storage.start("storage-4");
+    storage.settle();
+    world.await(storage.admin.drain("storage-4"));
+    storage.settle();
+    storage.crash("storage-4");
+    storage.raft.wipe("storage-4");
+    world.runFor(Duration.ofSeconds(5));
+
+    storage.start("storage-4");
+    storage.settle();
+
+    assertThat(storage.disks.get("storage-4").storedGroups()).isNotEmpty();
   }
 
   @Test

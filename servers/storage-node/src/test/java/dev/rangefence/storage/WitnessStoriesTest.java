@@ -121,6 +121,29 @@ final class WitnessStoriesTest {
   }
 
   @Test
+  void aLeaderThatAloneIsCutOffFromTheControllersPutsWritesOnRecordThroughAFollower() {
+    storage.crash(asker);
+    world.wires().hold(leader, "controller-*");
+    world.wires().hold("controller-*", leader);
+    storage.write(KEY, Version.of(token, 1), OPEN);
+
+    IntStream.rangeClosed(2, 20).forEach(this::write);
+    LogPosition written = write(21);
+
+    assertThat(storage.servers.get(leader).trouble()).isEmpty();
+    world.wires().heal();
+    assertThat(recordAfterAllHaveCrashed()).isEqualTo(written);
+  }
+
+  private LogPosition recordAfterAllHaveCrashed() {
+    world.process("cache-1", Role.CACHE).crash();
+    List.copyOf(storage.processes.keySet()).forEach(storage::crash);
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    storage.start(asker);
+    return world.await(ask(Occasion.UNVOUCHED, 0)).acknowledged();
+  }
+
+  @Test
   void aValueThatWasReadWithAVoterAndTheControllersDownIsOnRecord() {
     readEarlyAndRestart();
   }

@@ -19,13 +19,13 @@ import java.util.function.Consumer;
  *
  * <p>An entry on two disks of three is lost unnoticed if one of the two is rolled back, the other
  * is down, and all who knew of it have crashed. The third voter is nearly always a moment behind,
- * so the controllers are asked only when it is not. If they do not answer either, nothing is
- * acknowledged until one of the two does.
+ * so the controllers are asked only when it is not. If they do not answer either, the followers ask
+ * them too. Nothing is acknowledged until somebody answers.
  */
 final class AcknowledgementGate {
   private static final long LEAST_GRACE_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MOST_GRACE_NANOS = Duration.ofMillis(50).toNanos();
-  private static final Duration PATIENCE = Duration.ofMillis(500);
+  static final Duration PATIENCE = Duration.ofMillis(500);
   private static final long TROUBLE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
 
@@ -35,12 +35,14 @@ final class AcknowledgementGate {
   private final Loop loop;
   private final Replica<?, ?> replica;
   private final PlacementQueries placement;
+  private final MarkRelay relay;
   private final Consumer<GroupMark> onRecord;
   private final Deque<Held> held = new ArrayDeque<>();
   private long graceNanos;
   private boolean watching;
   private boolean voterLags;
   private boolean saving;
+  private boolean cutOff;
   private volatile boolean stuck;
 
   AcknowledgementGate(
@@ -48,12 +50,14 @@ final class AcknowledgementGate {
       Loop loop,
       Replica<?, ?> replica,
       PlacementQueries placement,
+      MarkRelay relay,
       Consumer<GroupMark> onRecord) {
     this.onRecord = onRecord;
     this.group = group;
     this.loop = loop;
     this.replica = replica;
     this.placement = placement;
+    this.relay = relay;
   }
 
   /**
@@ -117,6 +121,14 @@ final class AcknowledgementGate {
   }
 
   private void save(GroupMark position) {
+    if (cutOff) {
+      relay.save(
+          position,
+          () -> {
+            release(position, true);
+            advance();
+          });
+    }
     if (saving) {
       return;
     }
@@ -127,6 +139,7 @@ final class AcknowledgementGate {
             saved -> {
               if (saved != Saving.UNANSWERED) {
                 saving = false;
+                cutOff = false;
                 release(position, saved == Saving.DONE);
                 advance();
               } else {
@@ -138,7 +151,9 @@ final class AcknowledgementGate {
 
   private void retry() {
     saving = false;
-    stuck = !held.isEmpty() && loop.clock().nanos() - held.element().sinceNanos() >= TROUBLE_NANOS;
+    long heldNanos = held.isEmpty() ? 0 : loop.clock().nanos() - held.element().sinceNanos();
+    cutOff |= heldNanos >= PATIENCE.toNanos();
+    stuck = heldNanos >= TROUBLE_NANOS;
     advance();
   }
 

@@ -209,6 +209,14 @@ public final class Group {
     });
   }
 
+  /** Does for a leader what its {@link MarkRelay} asks, and says whether that worked. */
+  public CompletableFuture<Boolean> saveForLeader(GroupMark mark) {
+    return outside
+        .placement()
+        .save(mark, AcknowledgementGate.PATIENCE)
+        .thenApply(PlacementQueries.Saving.DONE::equals);
+  }
+
   /** Yields the group's tablets afterwards, or fails with a {@link StorageAdminException}. */
   public CompletableFuture<List<TabletInfo>> obey(Order order) {
     return onLoop(() ->

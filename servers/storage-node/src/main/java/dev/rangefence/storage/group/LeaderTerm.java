@@ -51,7 +51,13 @@ final class LeaderTerm {
     this.group = group;
     this.outside = outside;
     this.gate =
-        new AcknowledgementGate(group, loop, replica, outside.placement(), this::noteOnRecord);
+        new AcknowledgementGate(
+            group,
+            loop,
+            replica,
+            outside.placement(),
+            new MarkRelay(loop, replica, peers, context.consensus().self().name()),
+            this::noteOnRecord);
     this.recorded = GroupMark.none(group);
     this.loop = loop;
     this.replica = replica;

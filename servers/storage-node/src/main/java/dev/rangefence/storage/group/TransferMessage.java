@@ -39,4 +39,11 @@ public sealed interface TransferMessage {
   /** How far the follower knows the log to be on record, in the term that it has reached. */
   @Tag(4)
   record Noted(GroupMark known) implements TransferMessage {}
+
+  /** Asks a follower to have the controllers commit its leader's mark. */
+  @Tag(20)
+  record SaveFor(GroupMark mark) implements TransferMessage {}
+
+  @Tag(21)
+  record Saved(boolean committed) implements TransferMessage {}
 }
