@@ -14,7 +14,9 @@ Only the shipped systemd unit was safe, since it makes the folder itself.
 ## Fix
 
 At each start the node sets its folder, and `state` within it, to mode 700. That closes the folders of existing nodes too.
-The outer folder keeps its mode if it belongs to another user, as a mount point may. All data is under `state`, which the node has made.
+A folder keeps its mode if it belongs to another user, as a mount point may.
+
+Our first fix took `state` to be always the node's own. An independent test then showed that a node which reaches its data through a group no longer started.
 
 We thought of a umask in the start script. It would miss existing files, and nodes that start in another way.
 
@@ -24,4 +26,4 @@ A program that copies a node's folder must now run as the node's user, or as roo
 
 ## Test
 
-`DataFolderTest.aNewFolderIsClosedToOtherUsers` and `soIsOneThatAnEarlierReleaseLeftOpen`.
+`DataFolderTest.aNewFolderIsClosedToOtherUsers` and `soIsOneThatAnEarlierReleaseLeftOpen`. `anotherUsersFoldersKeepTheirModes` shows the first fix's mistake.

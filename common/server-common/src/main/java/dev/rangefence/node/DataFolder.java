@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -114,19 +115,24 @@ public final class DataFolder implements AutoCloseable {
       label.put(CLUSTER_ID, cluster.toString());
     }
     boolean wasEmpty = !Files.exists(contents());
-    closeToOthers();
+    Files.createDirectories(contents());
     if (wasEmpty || !found.keySet().containsAll(label.keySet())) {
       // New, or damaged. The role checks its own data, and refills it from its peers if need be.
       // This write also makes a new folder of contents durable.
       ConfigFile.write(folder.resolve(LABEL), label);
     }
+    closeToOthers();
   }
 
-  /** The folder itself may be another user's mount point, but the data is all in its contents. */
+  /**
+   * Only a folder's owner may change its mode, and a mount point may be another user's. The label is
+   * always this user's, since nobody else's can be read.
+   */
   private void closeToOthers() throws IOException {
-    Files.setPosixFilePermissions(Files.createDirectories(contents()), OWNER_ONLY);
-    if (Files.getOwner(folder).equals(Files.getOwner(contents()))) {
-      Files.setPosixFilePermissions(folder, OWNER_ONLY);
+    for (Path each : List.of(folder, contents())) {
+      if (Files.getOwner(each).equals(Files.getOwner(folder.resolve(LABEL)))) {
+        Files.setPosixFilePermissions(each, OWNER_ONLY);
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataFolderTest {
@@ -84,10 +85,31 @@ class DataFolderTest {
     assertPrivateOnceClaimed(folder);
   }
 
+  /** Only their owner may change their modes, and a node may get in by its group. */
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void anotherUsersFoldersKeepTheirModes() throws IOException {
+    List<Path> shared = List.of(folder, Files.createDirectories(folder.resolve("state")));
+    for (Path each : shared) {
+      Files.setAttribute(each, "unix:uid", 4321);
+      Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rwxrwx---"));
+    }
+
+    DataFolder.claim(folder, OWNER).close();
+
+    for (Path each : shared) {
+      assertThat(modeOf(each)).isEqualTo("rwxrwx---");
+    }
+  }
+
+  private static String modeOf(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+  }
+
   private static void assertPrivateOnceClaimed(Path root) throws IOException {
     try (DataFolder claimed = DataFolder.claim(root, OWNER)) {
       for (Path each : List.of(root, claimed.contents())) {
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(each)))
+        assertThat(modeOf(each))
             .isEqualTo("rwx------");
       }
     }
