@@ -30,6 +30,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -67,6 +69,9 @@ final class FakeCluster {
   private final List<Session> sessions = new ArrayList<>();
   private final TreeMap<Key, Versioned> table = new TreeMap<>();
   private final Map<Key, Long> changedNanos = new HashMap<>();
+  /** These answer pings, but have heard of no map since the first. */
+  final Set<String> drained = new HashSet<>();
+
   private RangeMap map = RangeMap.EMPTY;
   private long lastVersion;
   private long lastRecall;
@@ -251,11 +256,11 @@ final class FakeCluster {
 
     private Reply pong() {
       ServerTime now = ServerTime.now(link.loop().clock());
-      return new Reply.Pong(map.epoch(), LEASE.toNanos(), now, recalls);
+      return new Reply.Pong(drained.contains(name) ? 1 : map.epoch(), LEASE.toNanos(), now, recalls);
     }
 
     void offerMap() {
-      if (map.epoch() > awaitedEpoch) {
+      if (map.epoch() > awaitedEpoch && !drained.contains(name)) {
         awaitedEpoch = Long.MAX_VALUE;
         link.send(new Reply.NewMap(map.whole()));
       }

@@ -40,4 +40,16 @@ class LocateTest {
 
     assertThat(ownerAfterAskingFor(1500)).isEqualTo("b");
   }
+
+  @Test
+  void aClientThatSeldomAsksDoesNotStayWithADrainedServersMap() {
+    cluster.drained.add("a");
+    cluster.moveAllTo("b");
+    cluster.world.runFor(ofMillis(1500));
+
+    assertThat(client.locate(KEY)).isPresent();
+    cluster.world.runFor(ofMillis(1500));
+
+    assertThat(client.locate(KEY).orElseThrow().name()).isEqualTo("b");
+  }
 }

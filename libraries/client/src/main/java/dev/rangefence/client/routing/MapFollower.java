@@ -36,7 +36,7 @@ final class MapFollower {
 
   private static final Duration REPLACE_PAUSE = Duration.ofMillis(250);
 
-  private static final int REFRESHES_PER_SECOND_OPINION = 10;
+  private static final long SECOND_OPINION_PAUSE_NANOS = 1_000_000_000;
 
   /** For so long, a client that locates keys asks the same second server. */
   private static final long SECOND_OPINION_NANOS = 10_000_000_000L;
@@ -56,7 +56,7 @@ final class MapFollower {
   private Timer quiet = Timer.NONE;
   private Timer replacing = Timer.NONE;
   private int firstChoice;
-  private int refreshes;
+  private long secondOpinionNanos;
   private List<Address> candidates;
   private int nextCandidate;
 
@@ -80,6 +80,7 @@ final class MapFollower {
     firstChoice = randomChoice;
     nextCandidate = randomChoice;
     running = true;
+    secondOpinionNanos = clock.nanos();
     search();
   }
 
@@ -134,7 +135,8 @@ final class MapFollower {
     } else {
       source.ping();
       awaitMap();
-      if (++refreshes % REFRESHES_PER_SECOND_OPINION == 0) {
+      if (clock.nanos() - secondOpinionNanos >= SECOND_OPINION_PAUSE_NANOS) {
+        secondOpinionNanos = clock.nanos();
         askAnother(source, firstChoice + clock.nanos() / SECOND_OPINION_NANOS);
       }
     }
