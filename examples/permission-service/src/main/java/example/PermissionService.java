@@ -37,6 +37,7 @@ public final class PermissionService {
   private static final String EVERYTHING = "all";
 
   private static final byte ALLOW = 'y';
+  private static final int PATIENCE_SECONDS = 15;
 
   private final LinkedCache cache;
 
@@ -57,11 +58,17 @@ public final class PermissionService {
         LinkedCache.builder(NAME_PREFIX + port, "127.0.0.1:" + (port + 1))
             .memoryBytes(256 << 20)
             .join(args[1]);
-    Runtime.getRuntime().addShutdownHook(new Thread(cache::close));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, cache)));
     http.createContext("/", new PermissionService(cache)::handle);
     http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     http.start();
     System.out.println("Serving http://127.0.0.1:" + port + "/USER/DOCUMENT");
+  }
+
+  /** The cache outlasts the requests, or they would fail. */
+  private static void stop(HttpServer http, LinkedCache cache) {
+    http.stop(PATIENCE_SECONDS);
+    cache.close();
   }
 
   /** The braces make a tag, which gives all of a user's keys one owner. */

@@ -35,6 +35,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.function.BiFunction;
@@ -314,6 +317,13 @@ final class LinkedModeIT {
       }
       services.getFirst().destroyForcibly().onExit().join();
       assertThat(call(http, "GET", front).body()).as("its owner is dead").isEqualTo("allowed\n");
+
+      give(Key.of("{alice}"), "permissions-" + other);
+      assertThat(Waiting.until(PATIENCE, () -> answerOf(http, other).isPresent())).isTrue();
+      services.get(1).toHandle().destroy();
+      assertThat(Stream.generate(() -> answerOf(http, other)).takeWhile(Optional::isPresent))
+          .as("the answers after SIGTERM")
+          .allMatch(Optional.of("allowed\n")::equals);
     } finally {
       services.forEach(Process::destroy);
       services.forEach(service -> service.onExit().join());
@@ -349,6 +359,14 @@ final class LinkedModeIT {
         .mapToObj(
             i -> values.found(i) ? new String(values.value(i).toArray(JAVA_BYTE), UTF_8) : "absent")
         .toList();
+  }
+
+  private static Optional<String> answerOf(HttpClient http, int port) {
+    try {
+      return Optional.of(call(http, "GET", port).body());
+    } catch (CompletionException unreachable) {
+      return Optional.empty();
+    }
   }
 
   private static HttpResponse<String> call(HttpClient http, String method, int port) {
