@@ -204,6 +204,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Writing off a storage group](writing-off-a-group.md) | Not shipped |
 | [A replica as its group's witness](a-replica-as-its-groups-witness.md) | Shipped |
 | [Reminders from outside a group](reminders-from-outside-a-group.md) | Shipped |
+| [No deletion without proof](no-deletion-without-proof.md) | Shipped |
 
 ## Backups and loading
 
@@ -229,6 +230,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A hot key during a dump, and what one database carries](a-hot-key-during-a-dump.md) | Not shipped |
 | [Fronting a team's existing tables](fronting-tables.md) | Shipped |
 | [Rounds for fronted commits](rounds-for-fronted-commits.md) | Shipped |
+| [Comparing fronted reads with SQL, by seed](comparing-fronted-reads-with-sql.md) | Shipped |
+| [Proofs that a fronted database cannot forge](fronting-proofs.md) | Shipped |
 
 ## The gateway and other languages
 
@@ -295,6 +298,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Where the manual was weaker than the promises](checking-the-manual.md) | Record |
 | [A test run in lanes](a-test-run-in-lanes.md) | Record |
 | [A shorter build](a-shorter-build.md) | Not shipped |
+| [What became of the 56 tests that 0.3.2 expected to fail](the-56-tests-that-were-expected-to-fail.md) | Record |
 
 ## Measuring
 
