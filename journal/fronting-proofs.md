@@ -51,3 +51,16 @@ We upgraded two real cache servers from 0.4.0 under one writer, once with setup 
 ## The model
 
 `front-restores` has nine planted bugs. Two were not caught at first, and both times the model was kinder than the SQL: its closer slept once more after the last nap, and its relay gave no receipt while it had no secret.
+
+## A first look at the cost
+
+We ran `bench front` once for each format, one after the other, on four cores of a machine with a load average of about 70. So these figures are rough.
+
+| Three runs each | Format 1 | Format 2 |
+|---|---|---|
+| A commit of one row, ms | 1.51, 1.53, 1.42 | 2.08, 2.85, 1.57 |
+| Commits a second, 16 writers | 2,787, 3,312, 2,987 | 1,778, 1,320, 2,305 |
+| 100,000 rows, s | 6.43, 5.92, 5.31 | 5.47, 5.59, 3.84 |
+| 8 hits, µs | 167, 160, 172 | 147, 147, 155 |
+
+Small commits look slower, and we did not profile them. A commit now locks a view, selects the secret twice, and has one more subtransaction.
