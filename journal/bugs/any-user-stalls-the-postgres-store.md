@@ -21,7 +21,8 @@ Migrations lock `meta` in a mode that no read or write conflicts with, and `crea
 The locks are in the database's routines, so nodes of 0.4.0 use the new ones as soon as one node has replaced them. The danger is a call that is already running.
 The migration locks `guards`, which waits for every call that has begun its work. One that waits behind it next calls `lock_id()`, which now raises an error, so it is refused and retried.
 
-**Cost.** Each call that writes takes one more subtransaction and two row locks, and an install 28. That was not timed. Writes pause once, while the routines are replaced.
+**Cost.** Each call that writes takes one more subtransaction and two row locks, and an install 28. Writes pause once, while the routines are replaced.
+In one run of 6 s each on four busy cores, 32 `pgbench` writers made 1,950 calls a second before and 1,720 after, and eight installs a second took 13 and 20 ms. That includes the change for merged writes. A trigger checked each write against its guard, also while the routines were replaced under that load, and found no late one.
 
 **Left.** PostgreSQL takes some table locks before it checks rights. We did not examine what a hostile user could do with those.
 

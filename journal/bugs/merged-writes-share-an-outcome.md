@@ -9,7 +9,7 @@ Found by an independent test on PostgreSQL with a check constraint. Of 200 forbi
 | Option | Verdict |
 |---|---|
 | Merge nothing on PostgreSQL | A key would take one write a commit, and each commit also waits for the controllers. That is short of 400 a second |
-| Merge nothing while the table has a user's constraint | Needs a survey of triggers, indexes, rules and foreign keys, which is out of date as soon as it is made |
+| Merge nothing while the table has a user's constraint | Needs a survey of triggers, indexes, rules and foreign keys, which in a cache server is out of date as soon as it is made |
 | Send them all, to be applied in turn in one transaction (chosen) | The database itself judges each. Readers still see only two states, so marks are unchanged |
 
 After a refusal that one member may have caused, all go again in commits of half the size, until the culprit is alone.
@@ -27,7 +27,12 @@ After a refusal that one member may have caused, all go again in commits of half
 
 A storage node's own batches already told deletes from puts. `BulkWriter` merges nothing.
 
-**Cost.** PostgreSQL writes a row version for each merged write, and runs two `set constraints` for every write. Neither was timed. A commit takes at most 128 writes of one key there.
+## The fix caused a new bug
+
+At first the database stored every member, also with no rule on the table. An independent test wrote one key 400 times a second beside a long snapshot, and a third of the writes were refused. Each write must pass all of the key's dead versions, and merging no longer lowered their number as commits slowed down.
+The routine now looks at the catalog, under a lock that keeps it as it is, and stores only the last member if nobody has added anything to the table. `RefusalsTest.withNoRuleOnTheTableOnlyTheLastWriteLeavesARowVersion` shows that.
+
+**Cost.** With a user's rule on the table, that slowdown stays. With a trigger of 3 ms, the same test saw 6,159 of 16,000 writes refused, since the trigger now runs for each. A commit takes at most 128 writes of one key on PostgreSQL.
 
 **Left.** If a commit got no answer, and its resend meets a constraint, all its members end as unknown, which is true. An error that passes by itself, such as a statement's timeout in one write's slow trigger, still refuses the whole call as unavailable, and clients retry.
 

@@ -171,6 +171,7 @@ class RefusalsTest {
         "alter table rangefence.objects add check (value <> 'bad')",
         trigger + "fail('42501')",
         trigger + "skip()",
+        "create index on rangefence.objects ((1 / (value <> 'bad')::int))",
         ALLOWED + " initially deferred");
   }
 
@@ -205,6 +206,17 @@ class RefusalsTest {
     }
     assertThat(node.read("key")).isEqualTo("old");
     assertThat(node.read("free")).isEqualTo("good");
+  }
+
+  /** Each version would slow the key's later writes while a long snapshot lasts. */
+  @Test
+  void withNoRuleOnTheTableOnlyTheLastWriteLeavesARowVersion() {
+    String place = "select (ctid::text::point)[1]::int from rangefence.objects where key = 'key'";
+    int before = Integer.parseInt(server.sql(place));
+
+    assertThat(writeInTurn("a", "b", "c")).isEqualTo(APPLIED);
+    assertThat(node.read("key")).isEqualTo("c");
+    assertThat(Integer.parseInt(server.sql(place))).isEqualTo(before + 1);
   }
 
   private WriteResult writeInTurn(String... values) {
