@@ -17,6 +17,9 @@ Two earlier fixes had each covered one command, and one direction.
 2. It makes sure that the session's cache is not older. It waits for each table's lock, which whoever attached it holds until the commit is announced, and it compares the name's `regclass` with the snapshot's.
 3. Afterwards, a new snapshot must show the same `xmin` for every row of the catalog that this rested on. Otherwise the read starts again. After three attempts the client is told to try again.
 
+An independent test of this fix found a case that it missed. `VALIDATE CONSTRAINT` does not exclude readers either, and the planner then skipped a partition whose rows broke the constraint under the older snapshot.
+Reads now turn `constraint_exclusion` off. Partitions are still pruned by their bounds.
+
 Every connection now also uses the driver's extended mode, since the store sends two statements as one transaction too.
 
 | Other options | |

@@ -135,11 +135,11 @@ end $$;
 -- A row for each key, all of one snapshot. Past 16 MiB it leaves rows out: of one table's keys, the last.
 --
 -- Rows follow the snapshot, but names, partitions and files follow the latest catalog. So the rows count
--- only if a later snapshot shows the same layouts.
+-- only if a later snapshot shows the same layouts. No plan may trust a constraint, which may be newer than the rows.
 create function read(keys text[], out value text, out refusal text) returns setof record
 language plpgsql set search_path from current set row_security = off set gin_fuzzy_search_limit = 0 set jit = off
 set timezone = 'UTC' set datestyle = 'ISO' set intervalstyle = 'iso_8601' set extra_float_digits = 1
-set bytea_output = 'hex' as $$
+set bytea_output = 'hex' set constraint_exclusion = off as $$
 declare
   once record;
   changed text;

@@ -169,6 +169,17 @@ final class ReadsTest extends Stage {
     assertThat(values.join()).startsWith(NEW).endsWith(NEW);
   }
 
+  @Test
+  void aConstraintThatIsValidatedDuringAReadHidesNoRowOfItsSnapshot() throws Exception {
+    frontPartitions();
+    owner.run("delete from t where id = 2");
+    owner.run("alter table t add constraint c check (id > 1) not valid");
+    hold(1);
+    var values = together("a/2", "acl/1", "z/1");
+    changeAt(1, "update t set id = 2; alter table t validate constraint c");
+    assertThat(values.join()).containsOnlyOnce(OLD);
+  }
+
   /** The plan is kept if the table had no partitions when it was fronted. */
   @ParameterizedTest
   @ValueSource(strings = {"", "partition by list (id)"})

@@ -125,8 +125,8 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /**
-   * Only a folder's owner may change its mode, and a mount point may be another user's. The label is
-   * always this user's, since nobody else's can be read.
+   * Only a folder's owner may change its mode, and a mount point may be another user's. The label
+   * is always this user's, since nobody else's can be read.
    */
   private void closeToOthers() throws IOException {
     for (Path each : List.of(folder, contents())) {

@@ -109,8 +109,7 @@ class DataFolderTest {
   private static void assertPrivateOnceClaimed(Path root) throws IOException {
     try (DataFolder claimed = DataFolder.claim(root, OWNER)) {
       for (Path each : List.of(root, claimed.contents())) {
-        assertThat(modeOf(each))
-            .isEqualTo("rwx------");
+        assertThat(modeOf(each)).isEqualTo("rwx------");
       }
     }
   }

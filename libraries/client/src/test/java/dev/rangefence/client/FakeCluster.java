@@ -28,11 +28,11 @@ import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -69,6 +69,7 @@ final class FakeCluster {
   private final List<Session> sessions = new ArrayList<>();
   private final TreeMap<Key, Versioned> table = new TreeMap<>();
   private final Map<Key, Long> changedNanos = new HashMap<>();
+
   /** These answer pings, but have heard of no map since the first. */
   final Set<String> drained = new HashSet<>();
 
@@ -256,7 +257,8 @@ final class FakeCluster {
 
     private Reply pong() {
       ServerTime now = ServerTime.now(link.loop().clock());
-      return new Reply.Pong(drained.contains(name) ? 1 : map.epoch(), LEASE.toNanos(), now, recalls);
+      return new Reply.Pong(
+          drained.contains(name) ? 1 : map.epoch(), LEASE.toNanos(), now, recalls);
     }
 
     void offerMap() {

@@ -11,7 +11,15 @@ class WelcomeTest extends Story {
   @Test
   @ExpectedToFail("a welcome names no peer from which a map could come")
   void aServerGetsAMapThoughTheControllersDieRightAfterItsWelcome() {
-    cluster.world.wires().holdAt("*", "late", message -> message instanceof LeaseMessage.MapChanged || message instanceof LeaseMessage.MapAt);
+    cluster
+        .world
+        .wires()
+        .holdAt(
+            "*",
+            "late",
+            message ->
+                message instanceof LeaseMessage.MapChanged
+                    || message instanceof LeaseMessage.MapAt);
     Owner late = cluster.startOwner("late");
     cluster.runUntil(() -> late.agent.lease().nanosLeft() > 0, seconds(5));
 
