@@ -30,7 +30,7 @@ We weighed these fixes, and built none.
 | Audit lines are dropped behind 4 MiB of unread log | To refuse admin acts while the log is full. A queue of their own would fill with a stranger's denials | `LogQueueTest.aFloodOfOtherLinesPushesOutNoAuditLine` |
 | The cluster stays with a former primary that runs on and can commit nothing | To seek a successor whenever commits stall. A standby that was promoted for a trial would then win | `PromotionsTest.alsoIfItNeverRestarted` |
 | A new leader that alone cannot reach one group gives its ranges no owners | To resign on others' word that the group answers | `SilentGroupTest.aDeadOwnersRangeIsTakenOverThoughTheLeaderAloneCannotReachItsGroup` |
-| From 15 s after a third of nine servers died, 95.5% of queries of 20 KB values are answered, not all | Not traced | `OverloadTrialTest.allQueriesAreAnsweredAgainAfterAThirdWasKilled` |
+| From 15 s after a third of nine servers died, about 97% of queries of 20 KB values are answered, not all | Not traced | `OverloadTrialTest.allQueriesAreAnsweredAgainAfterAThirdWasKilled` |
 
 ## Wrong guesses
 

@@ -106,6 +106,7 @@ class HistoryTest {
     assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
     promoted.run();
     cluster.runFor(seconds(1));
+    database.forgiveLoss(); // Or the fake itself would stop the new life.
 
     assertThatThrownBy(() -> cluster.await(cluster.admin.acceptLoss(shown)))
         .hasMessageContaining("look again");
