@@ -10,3 +10,5 @@ A copy without a version in its name was the other option. Local clusters would 
 **Test.** `ArchiveIT` unpacks over a later release's jar, and checks that the old pattern finds nothing.
 
 The same test found that a local cluster could not go back to 0.3.2 after `cluster up --plain-writes`, a setting that 0.3.2 refuses. Release 0.4.1 goes back only to 0.4.0, which knows it, so nothing was changed for that.
+
+Both scripts hold with 0.4.0 as the earlier release. The first needed a copy that runs `create`, which 0.3.2 did not have, and that packs `server-jar.txt` too.
