@@ -13,7 +13,10 @@ PostgreSQL applies a policy by leaving rows out, in silence. We had thought only
 
 ## Fix
 
-Every query and procedure now runs with `row_security` off. PostgreSQL then raises an error wherever a policy would apply.
+Every query now runs with `row_security` off. PostgreSQL then raises an error wherever a policy would apply.
+
+At first the procedures did too. An independent test then found every write refused if another program's trigger used a table of its own with a policy.
+So a procedure turns the setting on, and fails if row security applies to one of our tables, which it asks once it has locked them.
 
 Adding the policy to the defects that the controllers look for would leave a window until their next look.
 
@@ -24,3 +27,4 @@ Misses and writes fail while such a policy applies to the store's role. The erro
 ## Test
 
 `RolesAndPoliciesTest.aPolicyThatHidesKeysFailsTheirReads`. Its first draft connected as the superuser, to whom no policy applies, and so failed with the fix too.
+`anotherProgramsTriggerMayUseATableThatHasAPolicy` covers the trigger, and `RefusalsTest` a policy on the guards.

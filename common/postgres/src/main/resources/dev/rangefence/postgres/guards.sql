@@ -28,8 +28,6 @@ begin
   end if;
   -- Only a warning tells of a commit whose wait for the standby was cancelled.
   perform set_config('client_min_messages', 'warning', true);
-  -- A policy must fail the call, and not hide a guard or a row from it.
-  perform set_config('row_security', 'off', true);
   -- Plans are kept, so none may scan a table that was small when it was made.
   perform set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true),
     set_config('plan_cache_mode', 'force_generic_plan', true);
@@ -42,6 +40,14 @@ begin
     raise exception 'another session holds a lock on a table of schema rangefence'
       using errcode = 'object_in_use';
   end;
+  -- A policy must fail the call, and not hide a guard or a row from it. But other programs' triggers
+  -- run here too, and may rely on the policies of their own tables.
+  perform set_config('row_security', 'on', true);
+  if row_security_active('rangefence.objects') or row_security_active('rangefence.guards')
+      or row_security_active('rangefence.slots') or row_security_active('rangefence.meta') then
+    raise exception 'row-level security applies to a table of schema rangefence'
+      using errcode = 'insufficient_privilege';
+  end if;
   perform set_config('lock_timeout', '2500ms', true);
   perform set_config('rangefence.guarded', 'yes', true);
 end $$;

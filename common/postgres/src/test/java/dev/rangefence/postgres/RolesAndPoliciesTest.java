@@ -53,6 +53,27 @@ class RolesAndPoliciesTest {
     }
   }
 
+  @Test
+  void anotherProgramsTriggerMayUseATableThatHasAPolicy() {
+    try (Node node = new Node(url)) {
+      node.install(Node.TOKEN);
+      server.sql(
+          """
+          create table public.audit (key bytea);
+          grant insert on public.audit to owners;
+          alter table public.audit enable row level security;
+          create policy adding on public.audit for insert with check (true);
+          create function public.note() returns trigger language plpgsql as
+            $$ begin insert into public.audit values (new.key); return null; end $$;
+          create trigger note after insert on rangefence.objects
+            for each row execute function public.note()
+          """);
+
+      assertThat(node.write("ban", 1, "ada")).isEqualTo(Node.APPLIED);
+      assertThat(server.sql("select count(*) from public.audit")).isEqualTo("1");
+    }
+  }
+
   private void hide(String table, String rows) {
     server.sql(
         """
