@@ -14,9 +14,11 @@ The first of three addresses had gone to another cluster of the same name. A pla
 
 `join` asks all the addresses, and goes by the cluster that most of them belong to. It fails if two clusters have equally many.
 
+Our first fix counted before it knew the client's options. A review showed that `clusterId` could then not choose a cluster with half of the addresses or fewer. Now it can.
+
 ## Cost
 
-`join` now waits up to 5 s for any silent address, and not only for one that comes first. If `clusterId` names a cluster that has only a minority of the addresses, calls fail, where a plain client would use that cluster.
+`join` now waits up to 5 s for any silent address, and not only for one that comes first. If several clusters answer, the function with the client's options runs twice.
 
 ## Test
 

@@ -37,7 +37,7 @@ final class LinkedClusterIdIT {
     try (LocalCluster ours = LocalCluster.temporary("same", SPEC);
         LocalCluster stranger = LocalCluster.temporary("same", SPEC);
         RangefenceClient client = ours.newClient();
-        PortClaim port = PortClaim.any(1)) {
+        PortClaim port = PortClaim.any(2)) {
       client.put(BAN, Bytes.utf8("ada"));
       String tied =
           stranger.addresses(Role.CACHE).getFirst() + "," + ours.addresses(Role.CACHE).getFirst();
@@ -48,6 +48,14 @@ final class LinkedClusterIdIT {
         assertThat(app.get(BAN).found()).isTrue();
       }
       assertThatThrownBy(() -> builder.join(tied)).hasMessageContaining("different clusters");
+
+      String id = ours.access().clusterId().orElseThrow();
+      try (LinkedCache app =
+          LinkedCache.builder("chooser", "127.0.0.1:" + port.port(1))
+              .client(options -> options.clusterId(id))
+              .join(tied)) {
+        assertThat(app.get(BAN).found()).isTrue();
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A front end's client, which reads nothing and only asks for owners. */
 class LocateTest {
@@ -48,6 +49,16 @@ class LocateTest {
     cluster.world.runFor(ofMillis(1500));
 
     assertThat(client.locate(KEY)).isPresent();
+    cluster.world.runFor(ofMillis(1500));
+
+    assertThat(client.locate(KEY).orElseThrow().name()).isEqualTo("b");
+  }
+
+  @Test
+  @ExpectedToFail("only a call makes it ask another server, and the call does not wait")
+  void itsFirstCallAfterAPauseIsAsFreshAsAnyOther() {
+    cluster.drained.add("a");
+    cluster.moveAllTo("b");
     cluster.world.runFor(ofMillis(1500));
 
     assertThat(client.locate(KEY).orElseThrow().name()).isEqualTo("b");

@@ -31,14 +31,24 @@ final class Introductions {
 
   private Introductions() {}
 
-  /** Each network must be new, since it takes the id of the first cluster that it meets. */
-  static About.Answer ofMost(List<Address> nodes, Supplier<Network> networks) {
+  /**
+   * @param networks each must be new, since it takes the id of the first cluster that it meets
+   * @param chosen the cluster that wins, if any. It is asked only if several have answered
+   */
+  static About.Answer ofMost(
+      List<Address> nodes, Supplier<Network> networks, Supplier<Optional<ClusterId>> chosen) {
     List<Heard> heard = askAll(nodes, networks);
     Collection<List<Heard>> clusters =
         heard.stream()
             .filter(each -> each.cluster.isPresent())
             .collect(groupingBy(Heard::cluster))
             .values();
+    Optional<ClusterId> id = clusters.size() > 1 ? chosen.get() : Optional.empty();
+    for (List<Heard> cluster : clusters) {
+      if (cluster.getFirst().cluster.equals(id)) {
+        return cluster.getFirst().answer;
+      }
+    }
     int most = clusters.stream().mapToInt(List::size).max().orElse(0);
     List<List<Heard>> leading = clusters.stream().filter(each -> each.size() == most).toList();
     if (leading.size() > 1) {

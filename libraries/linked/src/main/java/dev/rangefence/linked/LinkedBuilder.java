@@ -5,6 +5,7 @@ import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Loops;
@@ -24,6 +25,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +138,7 @@ public final class LinkedBuilder {
     CacheSettings settings =
         new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes(), 0, true);
     About.Answer cluster =
-        Introductions.ofMost(Address.parseList(nodes), () -> new NettyNetwork(newcomer, security));
+        Introductions.ofMost(Address.parseList(nodes), () -> new NettyNetwork(newcomer, security), this::chosenCluster);
     if (store instanceof ExternalStorage database) {
       database.start(security.enabled());
     }
@@ -183,5 +185,13 @@ public final class LinkedBuilder {
       host.close();
       throw e;
     }
+  }
+
+  private Optional<ClusterId> chosenCluster() {
+    ClientBuilder options = RangefenceClient.builder(List.of(advertise));
+    clientOptions.accept(options);
+    NettyNetwork network = new NettyNetwork(newcomer, security);
+    options.applyClusterIdTo(network);
+    return Optional.ofNullable(network.affiliation().id());
   }
 }
