@@ -138,7 +138,10 @@ public final class LinkedBuilder {
     CacheSettings settings =
         new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes(), 0, true);
     About.Answer cluster =
-        Introductions.ofMost(Address.parseList(nodes), () -> new NettyNetwork(newcomer, security), this::chosenCluster);
+        Introductions.ofMost(
+            Address.parseList(nodes),
+            () -> new NettyNetwork(newcomer, security),
+            this::chosenCluster);
     if (store instanceof ExternalStorage database) {
       database.start(security.enabled());
     }

@@ -15,6 +15,7 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -46,11 +47,14 @@ final class PausingOwner {
             new SimpleMeterRegistry());
     Store.Opener real = BackingStore.opener(cluster, host.network());
     Predicate<Object> changesKey =
-        argument -> argument instanceof Write write && write.changes().getFirst().key().equals(key);
+        argument ->
+            argument instanceof List<?> writes
+                && writes.getFirst() instanceof Write write
+                && write.changes().getFirst().key().equals(key);
     CacheNode.start(
         host,
         CacheSettings.defaults().withLoops(1).withMemoryBytes(64 << 20),
-        () -> loop -> PausePoint.before(Store.class, real.open(loop), "write", changesKey));
+        () -> loop -> PausePoint.before(Store.class, real.open(loop), "writeInTurn", changesKey));
     ProcessHandle.current().parent().orElseThrow().onExit().join();
     System.exit(0);
   }
