@@ -41,6 +41,15 @@ public final class Commands {
 
   /** Runs the command that {@code given} names, and returns its exit code. */
   public int run(List<String> given) {
+    int exitCode = dispatch(given);
+    return exitCode == Exit.DONE && System.out.checkError()
+        ? Failures.report(
+            new CommandFailure(
+                Exit.UNKNOWN, "the command ran, but cannot write to standard output"))
+        : exitCode;
+  }
+
+  private int dispatch(List<String> given) {
     // Numbers go into names of files, and to scripts. Some locales have digits of their own.
     Locale.setDefault(Locale.ROOT);
     List<String> words = new ArrayList<>(given);

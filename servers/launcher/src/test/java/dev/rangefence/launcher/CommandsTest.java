@@ -2,6 +2,9 @@ package dev.rangefence.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -34,6 +37,15 @@ class CommandsTest {
     @Override
     public Integer call() {
       return store.equals(expected) ? Exit.DONE : Exit.NO;
+    }
+  }
+
+  @Command(name = "report")
+  static final class Report implements Callable<Integer> {
+    @Override
+    public Integer call() throws IOException {
+      Output.json(List.of("done"));
+      return Exit.DONE;
     }
   }
 
@@ -83,5 +95,21 @@ class CommandsTest {
     assertThat(commands.run(List.of("length", "schlüssel"))).isEqualTo(9);
     assertThat(commands.run(List.of("length", "schl" + (char) 0xFFFD + "ssel")))
         .isEqualTo(Exit.USAGE);
+  }
+
+  /** Not 3, since the command may have changed something before it printed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"report", "--version"})
+  void aJobWhoseOutputWasLostIsNotDone(String word) throws IOException {
+    Commands commands = new Commands(List.of(Report.class));
+    assertThat(commands.run(List.of(word))).isEqualTo(Exit.DONE);
+
+    PrintStream usual = System.out;
+    try (PrintStream full = new PrintStream("/dev/full", StandardCharsets.UTF_8)) {
+      System.setOut(full);
+      assertThat(commands.run(List.of(word))).isEqualTo(Exit.UNKNOWN);
+    } finally {
+      System.setOut(usual);
+    }
   }
 }
