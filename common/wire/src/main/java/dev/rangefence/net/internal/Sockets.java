@@ -25,6 +25,7 @@ import io.netty.channel.unix.Buffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
@@ -85,8 +86,8 @@ public final class Sockets {
    * Listens on {@code address}, and hands each new socket to {@code accept} on one of the loops.
    *
    * @param secured whether those sockets will use TLS, without which only loopback is allowed
-   * @throws IllegalArgumentException if the address is unknown or not allowed
-   * @throws UncheckedIOException if the port cannot be had
+   * @throws IllegalArgumentException if the address is not allowed
+   * @throws UncheckedIOException if the name does not resolve, or the port cannot be had
    */
   public static Channel listen(
       Address address, boolean secured, Loops loops, Consumer<SocketChannel> accept) {
@@ -98,7 +99,9 @@ public final class Sockets {
       Address address, boolean secured, EventLoopGroup loops, Consumer<SocketChannel> accept) {
     InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
     if (local.isUnresolved()) {
-      throw new IllegalArgumentException("cannot listen on " + address + ": unknown host");
+      throw new UncheckedIOException(
+          "cannot listen on " + address + ": unknown host",
+          new UnknownHostException(address.host()));
     }
     if (!secured && !local.getAddress().isLoopbackAddress()) {
       throw new IllegalArgumentException(

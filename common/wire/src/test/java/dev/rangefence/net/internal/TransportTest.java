@@ -23,6 +23,7 @@ import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Echoes.Echo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -186,6 +187,16 @@ class TransportTest {
     assertThatThrownBy(
             () -> NettyServer.bind(taken, NODE, new Affiliation(), Security.none(), echoes.loops))
         .hasMessageContaining("cannot listen on " + taken);
+  }
+
+  /** An address on a missing interface does not resolve either, and asks no name server. */
+  @Test
+  void anAddressThatDoesNotResolveYetIsNoWrongUsage() {
+    Address unknown = new Address("fe80::1%absent", 0);
+    assertThatThrownBy(
+            () -> NettyServer.bind(unknown, NODE, new Affiliation(), Security.none(), echoes.loops))
+        .hasMessageContaining("unknown host")
+        .isInstanceOf(UncheckedIOException.class);
   }
 
   @Test
