@@ -306,7 +306,7 @@ final class PlacementLeader {
             .filter(group -> reports.hasNoData(group) && plan.routesTo(group.id()))
             .findFirst()
             .map(group ->
-                "storage group %d has no data left on %s: bring back their disks, or see \"Lost disks\" in deployment.md"
+                "storage group %d runs on none of %s. Its data may be whole: read their logs, and start them on their own disks. Only if those are gone for good, see \"Lost disks\" in deployment.md"
                     .formatted(group.id(), group.members()))
             .orElse(null);
     if (undecided == 0) {

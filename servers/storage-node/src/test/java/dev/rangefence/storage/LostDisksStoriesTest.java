@@ -67,6 +67,23 @@ final class LostDisksStoriesTest {
   }
 
   @Test
+  void aGroupWhoseNodesOnlyDoNotRunIsNotCalledLost() {
+    List<String> members = membersOf(tablet.group());
+    members.forEach(storage::crash);
+    world.runFor(SimStorage.GONE_AFTER.multipliedBy(20));
+
+    assertThat(storage.placements.values().stream().flatMap(it -> it.trouble().stream()))
+        .singleElement()
+        .asString()
+        .doesNotContain("no data left")
+        .contains("may be whole");
+
+    members.forEach(storage::start);
+    storage.settle();
+    assertWholeWith(KEY, Version.of(token, 1));
+  }
+
+  @Test
   void aTabletThatHadMovedAwayIsNotRevived() {
     long before = end(tablet.group());
     moveAndWrite();

@@ -57,6 +57,7 @@ final class SimStorage {
   final StorageAdmin admin;
   final Map<String, SimProcess> processes = new TreeMap<>();
   final Map<String, StorageServer> servers = new TreeMap<>();
+  final Map<String, Placement> placements = new TreeMap<>();
   final Map<String, Consensus> disks = new TreeMap<>();
   final Map<String, String> zones = new TreeMap<>();
   long splitBytes = 1 << 30;
@@ -115,16 +116,20 @@ final class SimStorage {
       disks.put(name, consensus);
       if (controller) {
         List<Member> all = CONTROLLERS.stream().map(SimStorage::member).toList();
-        Placement.start(
-            consensus,
-            all,
-            () -> all,
-            new NoControllers(storageIsNew, now -> disputed = now),
-            Witnesses.NONE,
-            process,
-            process,
-            process.loop(),
-            PlacementSettings.defaults().withGoneAfter(GONE_AFTER).withInitialNodes(initialNodes));
+        placements.put(
+            name,
+            Placement.start(
+                consensus,
+                all,
+                () -> all,
+                new NoControllers(storageIsNew, now -> disputed = now),
+                Witnesses.NONE,
+                process,
+                process,
+                process.loop(),
+                PlacementSettings.defaults()
+                    .withGoneAfter(GONE_AFTER)
+                    .withInitialNodes(initialNodes)));
       } else {
         Loop readers = process.newLoop();
         servers.put(
