@@ -106,6 +106,23 @@ class TestRendering:
             rolls = spec.get("updateStrategy", {}).get("type") != "OnDelete"
             assert not (rolls and spec.get("podManagementPolicy") == "Parallel")
 
+    @pytest.mark.xfail(strict=True, reason="the size is in a field that Kubernetes keeps fixed")
+    def test_a_larger_disk_changes_nothing_that_an_upgrade_may_not(self) -> None:
+        before = of_kind("StatefulSet", render())["shop-storage"]
+        after = of_kind("StatefulSet", render("--is-upgrade", storage={"disk": "200Gi"}))
+        assert after["shop-storage"].get("volumeClaimTemplates") == before.get(
+            "volumeClaimTemplates"
+        )
+
+    @pytest.mark.xfail(strict=True, reason="a StatefulSet waits for an unreachable pod to end")
+    def test_a_node_without_a_disk_is_replaced_if_its_machine_is_unreachable(self) -> None:
+        assert {"shop-cache", "shop-gateway"} <= of_kind("Deployment", render()).keys()
+
+    def test_a_gateway_listens_on_while_its_service_drops_it(self) -> None:
+        pod = of_kind("StatefulSet", render())["shop-gateway"]["template"]["spec"]
+        seconds = pod["containers"][0]["lifecycle"]["preStop"]["sleep"]["seconds"]
+        assert 0 < seconds < pod["terminationGracePeriodSeconds"]
+
     def test_each_set_loses_one_pod_at_most_to_a_drain(self) -> None:
         manifests = render()
         assert of_kind("PodDisruptionBudget", manifests) == {

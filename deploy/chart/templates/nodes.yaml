@@ -88,6 +88,10 @@ spec:
           resources:
             requests: {cpu: {{ $own.cpu | quote }}, memory: {{ $own.memory | quote }}}
             limits: {memory: {{ $own.memory | quote }}} # A limit on CPU would pause the node.
+          {{- if eq $role "gateway" }}
+          lifecycle:
+            preStop: {sleep: {seconds: 5}} # Its Service sends it new connections for a moment more.
+          {{- end }}
           startupProbe:
             httpGet: {scheme: HTTPS, port: https, path: /health/live}
             periodSeconds: 1
