@@ -31,6 +31,11 @@ We weighed these fixes, and built none.
 | The cluster stays with a former primary that runs on and can commit nothing | To seek a successor whenever commits stall. A standby that was promoted for a trial would then win | `PromotionsTest.alsoIfItNeverRestarted` |
 | A new leader that alone cannot reach one group gives its ranges no owners | To resign on others' word that the group answers | `SilentGroupTest.aDeadOwnersRangeIsTakenOverThoughTheLeaderAloneCannotReachItsGroup` |
 | From 15 s after a third of nine servers died, about 97% of queries of 20 KB values are answered, not all | Not traced | `OverloadTrialTest.allQueriesAreAnsweredAgainAfterAThirdWasKilled` |
+| `create` takes its own release's version, so an older cache server gets no lease | The check of `finish-upgrade`, before the founding | `ClusterVersionTest.aNewClusterShutsOutNoNodeOfAnOlderRelease` |
+| A range takes no writes if its server restarts while all controllers are down | A second source of tokens | `FallbackTest.aRangeWhoseServerRestartsWithNoControllerTakesWritesAgain` |
+| An `RF.STEP` read never ends while its choice of keys keeps changing. The test gives it 100 rounds | To pause writes between two commands, which may reach different gateways. The test's fake client would have to learn that too | `ExactReadsTest.aReadEndsThoughItsChoiceOfKeysChangesInEveryRoundTrip` |
+| Raising the chart's `storage.disk` changes a field that Kubernetes keeps fixed | Claims outside the StatefulSet | `test_chart.py`, on the rendered chart only |
+| A cache server or gateway on an unreachable machine is not replaced | Deployments, and an upgrade that changes the kind without stopping all pods | The same |
 
 ## Wrong guesses
 
@@ -39,5 +44,5 @@ We weighed these fixes, and built none.
 
 ## Not reached
 
-`create` does not check that all nodes are of one release. A new replica that borrowed an older snapshot can replace a voter while it is still behind.
+A new replica that borrowed an older snapshot can replace a voter while it is still behind.
 The limits that were missed on starved machines have no held test, since nobody has traced them.

@@ -5,16 +5,19 @@ import static dev.rangefence.core.link.ClusterVersion.V0_3;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.store.MemoryStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster uses new formats only once every node knows them (I10). */
 class ClusterVersionTest extends Story {
@@ -25,6 +28,27 @@ class ClusterVersionTest extends Story {
 
     assertThat(cluster.await(cluster.admin.clusterVersion())).isEqualTo(CURRENT);
     assertThat(restarted.agent.clusterVersion()).isEqualTo(CURRENT);
+  }
+
+  /** Either a refusal or the older version would do. */
+  @Test
+  @ExpectedToFail("create takes this release's version, whatever the nodes run")
+  void aNewClusterShutsOutNoNodeOfAnOlderRelease() {
+    List.of(a, b, c).forEach(owner -> owner.process.crash());
+    cluster.storage = new MemoryStorage();
+    cluster.tablets.highest.clear();
+    restore(0);
+    Owner old = restart(a, V0_3);
+    List.of(b, c).forEach(owner -> restart(owner, CURRENT));
+
+    Throwable refusal = catchThrowable(() -> cluster.await(cluster.admin.create(false)));
+    cluster.runFor(seconds(15));
+
+    if (refusal == null) {
+      assertThat(old.agent.self()).as("the older server's lease").isNotNull();
+    } else {
+      assertThat(refusal).hasMessageContaining("older release");
+    }
   }
 
   @Test

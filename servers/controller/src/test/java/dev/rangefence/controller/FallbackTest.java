@@ -300,6 +300,20 @@ class FallbackTest extends Story {
   }
 
   @Test
+  @ExpectedToFail("only a controller gives a range a new owner")
+  void aRangeWhoseServerRestartsWithNoControllerTakesWritesAgain() {
+    killControllers();
+    cluster.runFor(seconds(4));
+    assertThat(cluster.takesWrites(POSITION)).as("before the restart").isTrue();
+
+    a.process.crash();
+    cluster.startOwner(a.name());
+    cluster.runFor(seconds(30));
+
+    assertThat(cluster.takesWrites(POSITION)).as("30 s after the restart").isTrue();
+  }
+
+  @Test
   void everyMapLeadsToTheOwnerThoughOnlyTheLastOfManyServersHeardOfTheMove(@TempDir Path disk) {
     cluster = new ControlPlane(1, disk, settings().withRanges(64), 36);
     a = cluster.ownerAt(POSITION);

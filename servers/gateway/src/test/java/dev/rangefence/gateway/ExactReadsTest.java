@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExactReadsTest {
   private static final String FIRST = "GET a GET none LIST {u}/in/ VALUES {t}/";
@@ -73,6 +74,20 @@ class ExactReadsTest {
     assertThat(third.rest)
         .isEqualTo(rig.ask("RF.READ " + FIRST + " GET b") + rig.ask("RF.READ GET c"));
     assertThat(step(rig, third.token, "GET d").rest).startsWith(UNCHANGED);
+  }
+
+  @Test
+  @ExpectedToFail("the gateway pauses no write between two steps")
+  void aReadEndsThoughItsChoiceOfKeysChangesInEveryRoundTrip() {
+    Rig writer = new Rig(rig);
+    writer.ask("SET pointer target-0");
+    Step last = step(rig, "0", "GET pointer");
+    for (int round = 0; round < 100 && !last.rest.startsWith(UNCHANGED + "*1|*2|$-1"); round++) {
+      assertThat(last.rest).contains("target-" + round);
+      writer.ask("SET pointer target-" + (round + 1));
+      last = step(rig, last.token, "GET target-" + round);
+    }
+    assertThat(last.rest).as("the last step's reply").startsWith(UNCHANGED);
   }
 
   @Test
