@@ -51,3 +51,5 @@ We had supposed that the replica replayed its log too slowly. But the leader kee
 
 It fits the run: the copy of 13 s was made once, and both of 28 s twice. A peer that is a whole round of gossip behind now lacks newer entries too.
 We held a real replica after its copy while 110 MB were written. It was copied twice in three runs of three before the change, and once in each afterwards. That trial races a clock, so only the seeded `GossipTest` is in the build.
+
+A replica was later copied twice again, in one run of nine. So the bug is open, and that case has not been traced.

@@ -70,7 +70,7 @@ Refusing did not show among a cache server's top frames. The measured time begin
 
 - A lasting overload is known only once reads have waited out their timeout. At four times capacity that takes 6 to 9 s, in which answers get ever slower and the client holds the line's keys and values.
   The line's pace alone cannot tell sooner, since a cold server's may be ten times that in a few seconds. So pace counts only once the first read has used two thirds of its time: a line that has by then
-  grown three times as fast as it moved is given up. That restored `RetryWindowTest`'s warm-ups of 5 and 6 s. It costs a cold server a third of the time that it had to speed up.
+  grown three times as fast as it moved is given up. That restored `RetryWindowTest` (now the client's `AdmissionTest`)'s warm-ups of 5 and 6 s. It costs a cold server a third of the time that it had to speed up.
 - On four cores the scenarios' load is simply more than a cold cluster can do. With the first compiler alone it took 12 s to catch up.
 - `verify rolling-restart --short` still lost 169 keys on six cores, and 324 on eight beside twelve busy loops for 15 s. Those reads ran out of time, and none was refused.
 - `verify overload --short` on six cores had an outage of 32.6 s. It keeps the cache servers from the controllers until those are ready, which was 27 s, since they took 17 s to start. Service returned 4 s later.

@@ -39,7 +39,7 @@ We read today's pages against each. The verdicts are model-labelled, and come fr
 
 | | Caveat | Verdict |
 |---|---|---|
-| 1 | A resent `SET` undoes a revocation | Fixed at the same gateway (`LostRepliesTest`), and otherwise open |
+| 1 | A resent `SET` undoes a revocation | Fixed at the same gateway (`LostRepliesTest`), and otherwise open. That fix and its test [went in 0.4.0](writes-carry-their-conditions.md) |
 | 2 | A late first grant undoes a delete | As 9 above. "Revoke by overwriting" is removed |
 | 3 | A write of unknown outcome lands after a later one | Gone |
 | 4 | A resent `RF.CAS` conflicts with itself | Stands, as the same bytes could be a rival's. Mended: the error speaks of this attempt |

@@ -17,7 +17,7 @@ the delete was left out, so the second check of the absence replaced the first. 
 
 **Costs.** A `DEL` of a key with no value is a commit and leaves a tombstone. It makes the `EXEC` of a client that watches that key answer null, as the Java client's delete does.
 
-Tests: `TransactionsTest.aDeleteStopsAFirstGrantThatIsOnItsWay` and `aSecondCheckOfAnAbsenceDoesNotReplaceTheFirst`. `aDeleteOfAKeyWithNoValueBreaksNoWatch` is expected to fail.
+Tests: `TransactionsTest.aDeleteStopsAFirstGrantThatIsOnItsWay` and `aSecondCheckOfAnAbsenceDoesNotReplaceTheFirst`. `aDeleteOfAKeyWithNoValueBreaksNoWatch` was expected to fail. It [is gone](../the-56-tests-that-were-expected-to-fail.md), since passing would be unsafe.
 
 ## Why both cannot hold
 

@@ -1,6 +1,6 @@
 # A cluster that was half restored answered "absent"
 
-**Outdated.** No live cluster is closed any more: see [a cluster opens once](../a-cluster-opens-once.md).
+**Outdated.** No live cluster is closed any more: see [a cluster opens once](../a-cluster-opens-once.md). Most tests named below went with that. `OpeningTest` and `ClosedClusterIT` test the new rule.
 
 Found by a model that listed the manual's caveats. While `restore` ran, or after it had stopped, an application could read a grant without the denial that goes with it.
 

@@ -1,6 +1,6 @@
 # A large transaction that was sent again passed for a new one
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that read the gateway, and shown by one that tested it with ioredis, from 1,500 bytes on. A client that waits for the reply to `MULTI` never sends it again. The gateway took every client for such a one unless its `EXEC` had arrived when its `MULTI` started,
 which a transaction of more than one read from the socket has not. So when its replies were lost and the library sent it again:

@@ -1,6 +1,6 @@
 # A transaction whose null was lost committed without its `WATCH`
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that tested the clients. ioredis sends `MULTI`, a grant and `EXEC` in one piece. The answer is null and is lost, and ioredis sends all three again.
 After a restart, at another gateway, or on a young connection, they committed and undid the revocation: the mark went as soon as `EXEC` had run.

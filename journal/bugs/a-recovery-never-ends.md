@@ -41,4 +41,4 @@ Every group that had no say is ended. We first let such a group return and cede,
 
 ## What is left
 
-- One group that is blank while another is wholly down and unknown, in a cluster that has grown past `initial-storage`, passes for certain loss. The question names the share of keys, which would be too large.
+- One group that is blank while another is wholly down and unknown, in a cluster that has grown past `initial-storage`, passes for certain loss. The question names the share of keys, which would be too large. This [has since been fixed](recover-takes-a-guess-for-a-certain-loss.md).

@@ -138,4 +138,4 @@ Found by a model that tested the stores. A delayed standby had confirmed a write
 **Outdated:** [fixed since](../doubt-about-a-database-stops-the-work.md).
 
 **Left, for lack of time.** No fix was tried. A standby that has received more than it has replayed could count as ahead. But a healthy one is often in that state under load, and one whose log ends in half a record may stay in it, so that needs a test of its own.
-`PromotionsTest.norOneWhoseStandbyHasYetToReplayMore` is expected to fail.
+`PromotionsTest.norOneWhoseStandbyHasYetToReplayMore` was expected to fail, and passes now.

@@ -1,6 +1,6 @@
 # A resend whose own connection is closed runs unguarded
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that tested the gateway's fixes. A link flaps: the replies to a grant are lost, the grant is revoked, and the connection that carries the resend is closed before that has run. The revocation was undone at the same gateway. With Lettuce, the first `SET` of a cut `MULTI` was applied alone.
 

@@ -59,7 +59,7 @@ So a plain import writes on the condition of that absence (`BulkWriter.putIfNew`
 
 **Elsewhere.** `restore` keeps other clients out while it writes, so only a delete before that hold can be undone. Moving in from tables stops the tables' writers first, and switches them only after the import.
 
-**Tests.** `OvertakenImportIT`, whose case with a new token is expected to fail, and `BulkWriterTest`.
+**Tests.** `OvertakenImportIT`, whose case with a new token was expected to fail, and `BulkWriterTest`. `norDoesItUndoADeleteFromThen` has replaced that case, and is still marked.
 
 **Cost.** Importing a key that was deleted on purpose in the last minutes needs `--if-absent` or `--overwrite`. Each write asks storage for a stamp, and each wrong guess takes one more round trip.
 On a busy machine 20,000 small keys took 5.3 s in a cluster that had just started, and the release before then took 1.2 s: one run each. Through 50 moves a second they took 5.9 s, and all were written.

@@ -13,7 +13,8 @@ that lasted until the range's token was retired for its age, after five to ten m
 
 ## With all controllers down
 
-The key stays blocked until a controller is back, or the constraint lets the write pass. `WritesTest.withNoControllerItsKeyStillTakesOtherWrites` is expected to fail.
+The key stays blocked until a controller is back, or the constraint lets the write pass. `WritesTest.withNoControllerItsKeyStillTakesOtherWrites` was expected to fail.
+**Outdated:** that test [is gone](../the-56-tests-that-were-expected-to-fail.md), since on PostgreSQL [no write at all is acknowledged without the controllers](../no-write-without-a-record.md).
 
 The first attempt may still be in the network, and the constraint may be gone when it arrives. To give the write up without a fence would let it land behind the cache, which turns an outage into a stale answer.
 An install under the same token fences nothing. A higher version of the key would, but to write the old value again changes a version that clients compare, and the same constraint may reject that too.

@@ -1,6 +1,6 @@
 # Empty storage nodes founded a new cluster beside the data
 
-**Outdated.** A cluster is now [founded only on an operator's word](../founding-on-a-word.md), and both guesses below are gone.
+**Outdated.** A cluster is now [founded only on an operator's word](../founding-on-a-word.md), and both guesses below are gone. So are `FoundingTest` and `StrandedNodesTest`: `CreateIT` tests the new rule.
 
 A model that reviewed storage suspected it, and one that tested the operator's procedures showed it. The controller lost its disk, and three empty spares came up 15 s before the nodes with data.
 The running cache server followed the new cluster, and 100 of 100 keys read as absent. The nodes with the only copies advised wiping them.

@@ -1,6 +1,6 @@
 # First transactions waited for each other
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that tested the clients. Spring with no pool opens a connection for each transaction. With 12 threads on 4 counters of one tag and no fault, 92 of 163 got `REFUSED`; 0.3.0 gave no error.
 

@@ -58,4 +58,5 @@ A load of which only one statement succeeded passed too, since its rows have one
 
 **What is left.** With `--rows-per-insert` of 32 or more, or in a dump of 0.1.0, which has no `slots`, one surviving statement leaves the same rows, from one transaction, as the `COPY` of a whole, smaller dump.
 A statement that fails to parse takes no transaction number and leaves no dead row, so nothing in the database tells the two apart. The only check that refuses the one also refuses every old dump that is restored as the manual says,
-with `pg_restore --jobs`, which cannot use one transaction. Those must keep opening. `RestoresTest.howeverManyRowsThatOneHas` is expected to fail.
+with `pg_restore --jobs`, which cannot use one transaction. Those must keep opening. `RestoresTest.howeverManyRowsThatOneHas` was expected to fail.
+**Outdated:** it passes now, since such a dump [must be loaded in one transaction](../doubt-about-a-database-stops-the-work.md).

@@ -34,6 +34,6 @@ PostgreSQL's store has its own queue. There such writes get up to half of each b
 All cache servers were restarted under 10,000 reads a second. The reads of the outage joined the line with half of their time gone, so the first of them was judged hopeless 1.7 s later, while the servers were still cold.
 That made the overload a lasting one, and the whole line was refused, just as the servers became quick. A read that has waited for want of any server no longer counts as such evidence.
 
-Still open: a server that stays slow for two thirds of a timeout cannot be told from a lasting overload, and `RetryWindowTest` shows reads refused that would have been in time. Judging later would make every read of a real overload wait for longer.
+Open at the time: a server that stays slow for two thirds of a timeout cannot be told from a lasting overload, and `RetryWindowTest` shows reads refused that would have been in time. Judging later would make every read of a real overload wait for longer. Those cases are now in the client's `AdmissionTest`, and pass.
 So does a stall of 3.5 s at nine tenths of capacity, although every read could have been answered within its 5 s. We could not show it near capacity with no stall, nor just after an overload.
 An outage's backlog also counts against the client's limit on open keys, so new reads can be refused until it has gone.

@@ -1,6 +1,6 @@
 # A Redis client's resent `SET` can undo a revocation
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model's review, which set the README's "no write is applied twice" beside the gateway's warning. It is fixed only where it can be recognised.
 

@@ -1,6 +1,6 @@
 # The gateway's fixes did harm of their own
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that read the marks and the resends on the day they landed. Each is shown by a held test, and has a script that passes on real processes.
 

@@ -1,6 +1,6 @@
 # The hold on a first write fails jobs that meet no fault
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that tested [that fix](a-large-resent-pipeline-passes-for-new.md) before its release. Each begins with a run that ends with no `QUIT`.
 

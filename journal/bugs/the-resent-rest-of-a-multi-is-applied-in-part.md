@@ -1,6 +1,6 @@
 # The resent rest of a `MULTI` is applied in part
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that tested the gateway with Lettuce. `MULTI` is answered, the transaction runs, and the later replies are lost. Lettuce reconnects and sends two `SET`s and `EXEC` again.
 With a second value of 1,500 bytes, the first `SET` was applied alone and without its `WATCH`, and undid a revocation.

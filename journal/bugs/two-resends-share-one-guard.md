@@ -1,6 +1,6 @@
 # Two connections that resend the same write share one guard
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that tested the gateway's fixes. A proxy lost the replies of two connections, whose pipelines both began with `SET dirty 1` and went on with a grant. Both were sent again, and one grant undid its revocation.
 

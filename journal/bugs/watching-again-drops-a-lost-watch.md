@@ -1,6 +1,6 @@
 # Watching a key again after a reconnect drops the lost watch
 
-**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
+**Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that read the gateway, and still open. A client watches a key and reads it, and its connection breaks. The key changes. The library reconnects, and the program watches the key once more before its `EXEC`, as a helper that it calls might.
 On one connection the first watch would count. Here the transaction commits, since `LostWatches` takes on only the marked keys that the new connection has not watched itself.

@@ -46,7 +46,7 @@ Telling another cache server would narrow what is left, but those keep nothing o
 
 **What no fix can close.** Let the controllers be down, a write be acknowledged, and every process crash. The only durable trace of the write is on the database's disk. If that is rolled back, every disk is as after a crash just before the write,
 and that crash must recover unaided. So one of three has to give: writes while the controllers are down, recovery without an operator, or noticing this.
-`HistoryTest.soIsOneOfAWriteThatNoControllerCouldRecord` shows it.
+`HistoryTest.soIsOneOfAWriteThatNoControllerCouldRecord` ([since replaced](../the-56-tests-that-were-expected-to-fail.md) by a test that passes) showed it.
 
 The same holds if only that server is cut off from the controllers. It cannot tell this from their outage, so it goes on. They read the database's counts at each look, so what can be lost is the writes since the last one.
 To them the rollback is a restart beside a dead server, which is one machine's power cut and must recover unaided.
