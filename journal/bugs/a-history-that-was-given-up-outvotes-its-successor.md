@@ -30,7 +30,7 @@ Now the numbers show only that they are related, and the terms show the order.
 
 ## Tests
 
-`AdmissionTest.twoDisksOfAHistoryThatWasGivenUp...` and the four after it, `PlantedTermTest`, and `given-up.pml`. The two tests named here are gone: [the new id](../a-new-id-for-a-new-history.md) has its own.
+`AdmissionTest.twoDisksOfAHistoryThatWasGivenUp...` and the four after it, `PlantedTermTest`, and `given-up.pml`. `PlantedTermTest` is gone, and `PlantedAncestryTest` now plants bugs under that story.
 
 ## Cost, and what is left
 
