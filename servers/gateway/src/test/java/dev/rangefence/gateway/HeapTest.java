@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the gateway really takes of the heap, which must not be far more than it has counted. */
 @Isolated
@@ -47,6 +48,26 @@ class HeapTest {
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(32 << 20);
     assertThat(reply).contains("-UNAVAILABLE the gateway has no memory left");
     assertThat(rig.memory.usedBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("RF.WATCH unpacks its page before it asks for memory")
+  void aWatchedPrefixThatDoesNotFitIsRefusedBeforeItIsUnpacked() {
+    fill(LONG_PREFIX, 1000, 0);
+    String watch = "RF.WATCH " + LONG_PREFIX;
+    String refusal = "-UNAVAILABLE the gateway has no memory left";
+    // It has 1 MiB for 4 MB of keys. The first refusal loads the classes.
+    Rig small = new Rig(null, 1 << 20);
+    small.client.table.putAll(rig.client.table);
+    assertThat(small.ask(watch, "UNWATCH")).startsWith(refusal);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    String reply = small.ask(watch);
+
+    long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+    assertThat(reply).startsWith(refusal);
+    assertThat(allocated).as("bytes allocated for a refused watch").isLessThan(1 << 20);
   }
 
   @Test
