@@ -299,6 +299,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A test run in lanes](a-test-run-in-lanes.md) | Record |
 | [A shorter build](a-shorter-build.md) | Not shipped |
 | [What became of the 56 tests that 0.3.2 expected to fail](the-56-tests-that-were-expected-to-fail.md) | Record |
+| [Testing 0.4.0 again, and then its fixes](testing-0.4.0-again.md) | Record |
 
 ## Measuring
 

@@ -64,3 +64,16 @@ We ran `bench front` once for each format, one after the other, on four cores of
 | 8 hits, µs | 167, 160, 172 | 147, 147, 155 |
 
 Small commits look slower, and we did not profile them. A commit now locks a view, selects the secret twice, and has one more subtransaction.
+
+## The cost on a quiet machine
+
+`bench front --runs 1` ran on 0.4.0 and on c2871213 in turn, three times each, on 32 cores. The newer build also has the checks of fronted reads.
+
+| Fronted | 0.4.0 | Format 2 |
+|---|---|---|
+| A commit of one row, ms | 2.50; 1.31; 1.57 | 2.34; 2.38; 1.46 |
+| Commits a second, 16 writers | 2,871; 4,360; 3,445 | 2,550; 2,943; 3,816 |
+| 100,000 rows, s | 9.47; 4.47; 6.29 | 6.50; 5.29; 4.33 |
+| 8 hits, µs | 378; 214; 263 | 281; 268; 227 |
+
+The median rate of commits is 15% lower, which is within the spread of the runs.

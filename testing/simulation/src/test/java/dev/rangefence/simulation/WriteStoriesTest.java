@@ -178,6 +178,24 @@ class WriteStoriesTest extends WriteStory {
     assertThat(world.await(other.getAsync(ACL)).value().toUtf8()).isEqualTo("none");
   }
 
+  @Test
+  @ExpectedToFail("its deadline allows only for the link's fastest reply")
+  void aSmallWriteGetsThroughALinkThatHasBecomeSlow() {
+    CompletableFuture<WriteOutcome> grant = stalledGrant("app", ofSeconds(10));
+    while (!grant.isDone()) {
+      world.runFor(ofMillis(1800));
+      long refused = count(OWNER, Count.REFUSED_WRITES);
+      world.wires().releaseTraps();
+      world.runUntil(
+          () -> grant.isDone() || count(OWNER, Count.REFUSED_WRITES) > refused, ofSeconds(10));
+      boolean[] sent = {false};
+      world.wires().holdAt("app", OWNER, message -> sent[0] |= message instanceof Request.Write);
+      world.runUntil(() -> grant.isDone() || sent[0], ofSeconds(10));
+    }
+
+    assertThat(grant.join()).isInstanceOf(Committed.class);
+  }
+
   private void killTheApp() {
     world.runFor(ofMillis(10));
     world.wires().hangUp("app", OWNER);
