@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.core.Key;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.postgres.Primary;
+import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leases from a former database may still run, so no commit on its successor may pass unseen. */
 final class CrashesTest extends Stage {
@@ -79,6 +81,21 @@ final class CrashesTest extends Stage {
     } finally {
       server = primary;
     }
+  }
+
+  /**
+   * It plants the zeroes that an early promotion leaves, since not every PostgreSQL has that bug.
+   */
+  @Test
+  @ExpectedToFail("only the relay and 'front resume' mend the signals")
+  void aDumpNeedsNoClusterAfterAnEarlyPromotion() throws Exception {
+    String signal =
+        owner.text("select pg_relation_filepath('rangefence_front.called')").orElseThrow();
+    server.sql("checkpoint");
+    server.close();
+    Files.write(folder.resolve("primary/data/" + signal + "_init"), new byte[8192]);
+    server = start("primary", 0);
+    assertThat(folder.resolve("primary").resolve(dump())).content().contains("alice");
   }
 
   private String restoreCopy() {
