@@ -5,6 +5,7 @@ import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.node.DataFolder;
+import dev.rangefence.storage.DisputeFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -66,7 +67,10 @@ public final class RelabelCommand implements Callable<Integer> {
           Never relabel a disk that has been away: it could undo later writes.\
           """
               .formatted(id));
-      claimed.values().forEach(folder -> folder.store(id));
+      for (DataFolder folder : claimed.values()) {
+        folder.store(id);
+        DisputeFile.clear(folder.contents());
+      }
     } finally {
       claimed.values().forEach(DataFolder::close);
     }

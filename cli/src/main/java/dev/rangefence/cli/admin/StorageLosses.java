@@ -22,6 +22,7 @@ final class StorageLosses {
   private final boolean withoutMissing;
   private final BooleanSupplier agrees;
   private final Set<String> printed = new LinkedHashSet<>();
+  private final Set<String> accepted = new LinkedHashSet<>();
   private List<Interval> agreed = List.of();
   private List<Interval> givenUp = List.of();
   private final Standstill standstill = new Standstill();
@@ -48,7 +49,7 @@ final class StorageLosses {
   }
 
   boolean hasAsked() {
-    return !agreed.isEmpty();
+    return !agreed.isEmpty() || !accepted.isEmpty();
   }
 
   boolean settle(Reconciliation state) {
@@ -56,7 +57,16 @@ final class StorageLosses {
     boolean inDoubt = !state.doubts().isEmpty();
     boolean lasting = standstill.hasLasted(state, System.nanoTime());
     if (state.isStuck() && (!inDoubt || lasting)) {
-      if (inDoubt && !withoutMissing) {
+      if (state.mixesHistories() || (!withoutMissing && !conflictsOf(state).isEmpty())) {
+        throw new CommandFailure(
+            Exit.REFUSED,
+            String.join("; ", state.doubts())
+                + ". Nothing was deleted. Choose a history, as \"Two histories\" in deployment.md"
+                + " says"
+                + (state.mixesHistories()
+                    ? ""
+                    : ". To give those writes up, run it again with --without-missing"));
+      } else if (inDoubt && !withoutMissing) {
         throw new CommandFailure(
             Exit.REFUSED,
             String.join("; ", state.doubts())
@@ -66,13 +76,29 @@ final class StorageLosses {
       state.doubts().stream().filter(printed::add).forEach(System.out::println);
       List<Interval> agreedBefore = agreed;
       requireConsent(state);
+      boolean asked = askAboutConflicts(state);
       // A group may have returned while a question was open, so only the next look counts.
-      if (agreed.equals(agreedBefore)) {
+      if (agreed.equals(agreedBefore) && !asked) {
         givenUp = agreed;
         storage.reconcile(givenUp, inDoubt).exceptionally(_ -> null).join();
       }
     }
     return state.done();
+  }
+
+  private static List<String> conflictsOf(Reconciliation state) {
+    return state.doubts().stream()
+        .filter(Set.of(Reconciliation.DISPUTED, Reconciliation.TWO_COPIES)::contains)
+        .toList();
+  }
+
+  /** Returns whether there was anything new to ask. */
+  boolean askAboutConflicts(Reconciliation state) {
+    List<String> conflicts = conflictsOf(state);
+    if (!accepted.containsAll(conflicts) && !agrees.getAsBoolean()) {
+      throw new CommandFailure(Exit.REFUSED, "no write was given up, and no key is served");
+    }
+    return accepted.addAll(conflicts);
   }
 
   /** What was given up, for the last line. */

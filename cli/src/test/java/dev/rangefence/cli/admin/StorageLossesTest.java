@@ -28,6 +28,18 @@ class StorageLossesTest {
     assertThat(losses.hasAsked()).isTrue();
   }
 
+  @Test
+  void aSecondCopyGoesOnlyAfterAYesOfItsOwn() {
+    Reconciliation state =
+        new Reconciliation(false, List.of(), List.of(Reconciliation.TWO_COPIES), List.of());
+    StorageLosses agreeing = new StorageLosses(null, true, () -> true);
+
+    assertThatThrownBy(() -> new StorageLosses(null, true, () -> false).askAboutConflicts(state))
+        .hasMessageContaining("no write was given up");
+    assertThat(agreeing.askAboutConflicts(state)).isTrue();
+    assertThat(agreeing.askAboutConflicts(state)).isFalse();
+  }
+
   private static Reconciliation withoutAnyGroup(String doubt) {
     return new Reconciliation(false, List.of(Interval.ALL), List.of(doubt), List.of());
   }

@@ -48,6 +48,10 @@ final class Claims {
                 : copy.phase() == TabletPhase.INCOMING && hasSender(copy.route()));
   }
 
+  boolean hasTwoCopies() {
+    return cleanUp().stream().anyMatch(send -> send.order() instanceof Order.Cede);
+  }
+
   /** Drops the copies that are outdated, and those that nobody will finish. */
   List<Send> cleanUp() {
     List<Send> orders = new ArrayList<>();

@@ -78,8 +78,12 @@ final class Disputes {
   }
 
   void hear(String node, PlacementMessage.Objected objection) {
-    objections.put(
-        objection.group(), new Objection("on " + node + ", " + objection.why(), clock.nanos()));
+    if (objection.equals(PlacementMessage.Objected.STOPPED)) {
+      leader.reconciler.hearOfDispute();
+    } else {
+      objections.put(
+          objection.group(), new Objection("on " + node + ", " + objection.why(), clock.nanos()));
+    }
   }
 
   /**
@@ -90,6 +94,7 @@ final class Disputes {
     objections.values().removeIf(it -> clock.nanos() - it.heardNanos() > OBJECTION_NANOS);
     return plan.dispute()
         .describe(this::witnessesOf)
+        .or(leader.reconciler::reasonToStop)
         .or(() ->
             objections.entrySet().stream()
                 .filter(it ->

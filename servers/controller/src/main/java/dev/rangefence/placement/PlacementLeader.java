@@ -343,7 +343,7 @@ final class PlacementLeader {
   }
 
   /** The controllers were lost, and storage may have lost something too. */
-  private boolean isRebuilding() {
+  boolean isRebuilding() {
     return plan.directory.isEmpty() && !gate.storageIsNew();
   }
 

@@ -34,7 +34,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>It changes nothing while a group that it has not heard may know better, and gives up no
  * position without an operator's word that the missing disks are gone. No report can show that: an
- * empty plan does not know which nodes and groups there were.
+ * empty plan does not know which nodes and groups there were. It also needs that word to drop one
+ * of two copies, and to end a dispute that the nodes remember.
  */
 final class Reconciler {
   private static final Logger LOG = System.getLogger(Reconciler.class.getName());
@@ -59,6 +60,7 @@ final class Reconciler {
   private List<String> waived = List.of();
   private long allowedNanos;
   private boolean looking;
+  private boolean disputed;
 
   /** Whether an operator has declared the disks gone that were not heard. */
   private boolean wentOnInDoubt;
@@ -90,6 +92,18 @@ final class Reconciler {
       waived = doubts;
       allowedNanos = clock.nanos();
     }
+  }
+
+  /** Takes a node's word that a dispute had stopped it. */
+  void hearOfDispute() {
+    disputed |= leader.isRebuilding();
+  }
+
+  /** Keeps the nodes stopped, so that they tell the next leader too. */
+  Optional<String> reasonToStop() {
+    return disputed && leader.isRebuilding()
+        ? Optional.of(Reconciliation.DISPUTED)
+        : Optional.empty();
   }
 
   /** A voter that lost its disk must open a replica, or the group could never have a leader. */
@@ -146,8 +160,8 @@ final class Reconciler {
     votersOfLeaderless.keySet().retainAll(unheard.keySet());
     unheard.forEach(this::askForVoters);
     unowned = claims.isMoving() ? List.of() : claims.unowned();
-    doubts = doubtsOf(unheard);
-    if (claims.isMoving() || !waived.containsAll(doubts)) {
+    doubts = doubtsOf(unheard, claims);
+    if (claims.isMoving() || state().mixesHistories() || !waived.containsAll(doubts)) {
       return completedFuture(null);
     }
     if (!doubts.isEmpty()) {
@@ -176,7 +190,7 @@ final class Reconciler {
     }
   }
 
-  private List<String> doubtsOf(Map<Integer, List<String>> unheard) {
+  private List<String> doubtsOf(Map<Integer, List<String>> unheard, Claims claims) {
     List<String> found = new ArrayList<>();
     for (Map.Entry<Integer, List<String>> group : unheard.entrySet()) {
       List<String> withData =
@@ -195,6 +209,12 @@ final class Reconciler {
       found.add(
           "the %d storage nodes that report lack %s, which may be on nodes that do not report: start them"
               .formatted(reporting, Reconciliation.describe(unowned)));
+    }
+    if (disputed) {
+      found.add(Reconciliation.DISPUTED);
+    }
+    if (!claims.isMoving() && claims.hasTwoCopies()) {
+      found.add(Reconciliation.TWO_COPIES);
     }
     return found;
   }

@@ -9,8 +9,9 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 
 /** Keeps a node stopped across a restart, though no controller may be there to say so (G18). */
-final class DisputeFile {
+public final class DisputeFile {
   private static final Logger LOG = System.getLogger(DisputeFile.class.getName());
+  private static final String NAME = "_disputed";
   private static final String WHY =
       "the cluster had stopped between two histories when this node last ran: start the"
           + " controllers";
@@ -23,8 +24,13 @@ final class DisputeFile {
     this.groups = groups;
   }
 
+  /** Notes in a stopped node's folder that an operator has chosen its history. */
+  public static void clear(Path folder) throws IOException {
+    Files.deleteIfExists(folder.resolve(NAME));
+  }
+
   static void keep(Path folder, Groups groups, Executor disk) {
-    DisputeFile file = new DisputeFile(folder.resolve("_disputed"), groups);
+    DisputeFile file = new DisputeFile(folder.resolve(NAME), groups);
     groups.watchDispute(() -> disk.execute(file::update));
     if (Files.exists(file.path)) {
       groups.setDispute(WHY);

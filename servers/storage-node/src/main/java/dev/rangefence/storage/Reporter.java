@@ -91,11 +91,22 @@ final class Reporter {
     placement.close();
   }
 
-  private @Nullable PlacementMessage withoutDispute(@Nullable PlacementMessage answer) {
+  /** Yields whether placement was told of a dispute, whose record it may have lost. */
+  private CompletableFuture<Boolean> tellOfDispute() {
+    return groups.dispute().isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : placement
+            .call(PlacementMessage.Objected.STOPPED, TIMEOUT)
+            .handle((reply, _) -> reply instanceof PlacementMessage.Done);
+  }
+
+  /** Only a leader that was {@code told} of the dispute can end it. */
+  private @Nullable PlacementMessage withoutDispute(
+      @Nullable PlacementMessage answer, boolean told) {
     if (answer instanceof PlacementMessage.DutiesInDispute(Duties duties, String why)) {
       groups.setDispute(why);
       return duties;
-    } else if (answer instanceof Duties) {
+    } else if (answer instanceof Duties && told) {
       groups.setDispute(null);
     }
     return answer;
@@ -110,6 +121,7 @@ final class Reporter {
     boolean whole = controller.equals(wholeFor) && turn < wholeUntilTurn;
     Optional<NodeReport> base = Optional.ofNullable(whole ? null : known);
     Optional<ReportChanges> changes = base.flatMap(it -> ReportChanges.between(it, report, turn));
+    CompletableFuture<Boolean> told = tellOfDispute();
     placement
         .call(
             changes.isPresent()
@@ -120,7 +132,7 @@ final class Reporter {
           if (closed) {
             return;
           }
-          PlacementMessage reply = withoutDispute(answer);
+          PlacementMessage reply = withoutDispute(answer, told.getNow(false));
           loop.schedule(reply instanceof Duties ? PAUSE : RETRY_PAUSE, this::report);
           boolean needed = loop.clock().nanos() - answeredNanos < SILENCE.toNanos();
           known = null;

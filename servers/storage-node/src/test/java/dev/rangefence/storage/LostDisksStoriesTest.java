@@ -89,6 +89,7 @@ final class LostDisksStoriesTest {
     moveAndWrite();
 
     goOnFrom(Map.of(tablet.group(), before));
+    dropTheEarlierCopy();
 
     assertThat(look().changes()).singleElement().asString().contains("outdated copy");
     assertWholeWith(KEY, Version.of(token, 2));
@@ -105,6 +106,7 @@ final class LostDisksStoriesTest {
     moveAndWrite();
 
     goOnFrom(Map.of(tablet.group(), begun));
+    dropTheEarlierCopy();
 
     assertWholeWith(KEY, Version.of(token, 2));
   }
@@ -124,6 +126,7 @@ final class LostDisksStoriesTest {
     moveAndWrite();
 
     goOnFrom(Map.of(tablet.group(), before));
+    dropTheEarlierCopy();
 
     assertWholeWith(KEY, Version.of(token, 2));
   }
@@ -376,6 +379,13 @@ final class LostDisksStoriesTest {
 
   private Reconciliation look() {
     return world.await(storage.admin.reconcile(List.of(), false));
+  }
+
+  private void dropTheEarlierCopy() {
+    assertThat(look().doubts()).containsExactly(Reconciliation.TWO_COPIES);
+    assertThat(look().changes()).as("before an operator has agreed").isEmpty();
+    world.await(storage.admin.reconcile(List.of(), true));
+    world.runFor(Duration.ofSeconds(5));
   }
 
   private List<Interval> giveUp(boolean despiteDoubts) {

@@ -7,6 +7,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.raft.fake.FakeGroup;
 import dev.rangefence.storage.group.Group;
+import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
@@ -102,7 +103,7 @@ final class OldPlanStoriesTest {
   }
 
   @Test
-  void aGroupThatWentBackStopsTheClusterAndOnlyARecoveryDropsItsOutdatedTablet() {
+  void aGroupThatWentBackStopsTheClusterAndKeepsItsTabletUntilAnOperatorHasChosen() {
     Key key = KEYS.getFirst();
     int sender = storage.tabletOf(key).group();
     FakeGroup log = storage.raft.group(Group.nameOf(sender));
@@ -121,10 +122,33 @@ final class OldPlanStoriesTest {
 
     storage.storageIsNew = false;
     restore(0);
+    agree();
+
+    assertThat(look().mixesHistories()).isTrue();
+    assertThat(look().changes()).isEmpty();
+
+    // As after relabel: a simulated node forgets the dispute when it stops.
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    nodes.forEach(storage::crash);
+    nodes.forEach(storage::start);
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    restore(0);
+    assertThat(look().doubts()).containsExactly(Reconciliation.TWO_COPIES);
+    assertThat(look().changes()).isEmpty();
+    agree();
 
     StorageOverview overview = assertWhole(3);
     assertThat(overview.groups().stream().mapToLong(StorageOverview.Group::bytes).sum())
         .isEqualTo(KEYS.stream().mapToLong(each -> 2L * each.length()).sum());
+  }
+
+  private Reconciliation look() {
+    return world.await(storage.admin.reconcile(List.of(), false));
+  }
+
+  private void agree() {
+    world.await(storage.admin.reconcile(List.of(), true));
+    world.runFor(Duration.ofSeconds(5));
   }
 
   private StorageOverview grow(int first, int last) {

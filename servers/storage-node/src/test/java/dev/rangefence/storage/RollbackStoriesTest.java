@@ -10,6 +10,7 @@ import dev.rangefence.core.time.Timer;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
@@ -119,6 +120,77 @@ final class RollbackStoriesTest {
 
     assertThat(storage.disputed).isTrue();
     NEW.forEach(this::assertKeptItsFiles);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theDisputeOutlastsTheControllersDisks(boolean newerNodesStay) {
+    grow(17);
+    goBack();
+    start(NEW);
+    assertThat(storage.disputed).isTrue();
+    if (!newerNodesStay) {
+      NEW.forEach(storage::crash);
+    }
+
+    for (int losses = 0; losses < 2; losses++) {
+      loseTheControllers();
+
+      Reconciliation state = storage.world.await(storage.admin.reconcile(List.of(), false));
+      assertThat(state.changes()).isEmpty();
+      assertThat(state.doubts()).contains(Reconciliation.DISPUTED);
+      assertThatThrownBy(() -> storage.read(KEYS.getFirst()))
+          .hasRootCauseInstanceOf(StoreUnavailable.class);
+    }
+  }
+
+  @Test
+  void anOperatorMayThenGoOnWithOneHistoryAndTheOtherIsSetAside() {
+    theDisputeOutlastsTheControllersDisks(false);
+
+    storage.world.await(storage.admin.reconcile(List.of(), true));
+    storage.settle();
+    start(List.of("storage-4"));
+
+    assertThat(KEYS).allMatch(key -> storage.read(key).version().equals(Version.of(token, 1)));
+    assertThat(storage.raft.setAside()).containsAll(held.get("storage-4"));
+  }
+
+  @Test
+  @ExpectedToFail("groups whose nodes are down look like those that an old plan still lists")
+  void newerNodesThatStartFirstServeNothingThatTheClusterHasOverwritten() {
+    grow(18);
+    Key moved =
+        KEYS.stream().filter(key -> storage.tabletOf(key).group() > 3).findFirst().orElseThrow();
+    goBack();
+    write(3);
+    Stream.concat(SimStorage.CONTROLLERS.stream(), OLD.stream()).forEach(storage::crash);
+    storage.restartCache();
+
+    start(NEW);
+    start(SimStorage.CONTROLLERS);
+
+    assertThatThrownBy(() -> storage.read(moved)).hasRootCauseInstanceOf(StoreUnavailable.class);
+  }
+
+  @Test
+  @ExpectedToFail("recovered controllers cannot tell a group that retired from another history's")
+  void aNodeWhoseGroupsRetiredBeforeARecoveryStartsNoDispute() {
+    grow(19);
+    storage.crash("storage-6");
+    NEW.forEach(node -> storage.world.await(storage.admin.drain(node)));
+    storage.world.runFor(SimStorage.GONE_AFTER.plusSeconds(5));
+    storage.settle();
+    List.of("storage-4", "storage-5").forEach(storage::crash);
+    OLD.forEach(storage::crash);
+    storage.restartCache();
+    loseTheControllers();
+    start(OLD);
+    storage.settle();
+
+    start(List.of("storage-6"));
+
+    assertThat(storage.disputed).as("the dispute").isFalse();
   }
 
   @Test
@@ -260,6 +332,13 @@ final class RollbackStoriesTest {
     storage.restartCache();
     putDisksBack();
     start(OLD);
+  }
+
+  private void loseTheControllers() {
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    storage.raft.group("placement").rollBack(0);
+    storage.storageIsNew = false;
+    start(SimStorage.CONTROLLERS);
   }
 
   private void putDisksBack() {

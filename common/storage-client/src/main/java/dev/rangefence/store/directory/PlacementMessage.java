@@ -122,7 +122,10 @@ public sealed interface PlacementMessage {
 
   /** A storage node repeats it while its replica is out between two histories (G9). */
   @Tag(44)
-  record Objected(int group, @AtMost(1024) String why) implements PlacementMessage {}
+  record Objected(int group, @AtMost(1024) String why) implements PlacementMessage {
+    /** Goes before each report of a node that a dispute has stopped (G18). It names no group. */
+    public static final Objected STOPPED = new Objected(0, "");
+  }
 
   /** Asks what is on record against the cluster's history, and is told {@link Disputed} (G18). */
   @Tag(40)

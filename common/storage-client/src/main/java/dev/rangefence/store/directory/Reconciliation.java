@@ -19,6 +19,21 @@ public record Reconciliation(
       "enough storage nodes for a new cluster report, and none has data, as when the controllers"
           + " are lost while a cluster is being created";
 
+  /** A doubt. The dispute was on record with the lost controllers, and nodes remember it (G18). */
+  public static final String DISPUTED =
+      "the cluster had stopped between two histories before its controllers were lost, so going on"
+          + " with the nodes that report gives up the other history's writes";
+
+  /** A doubt. Nothing shows that the earlier copy took no writes of its own (G17). */
+  public static final String TWO_COPIES =
+      "two storage groups have the same keys, as after disks went back in time, so going on deletes"
+          + " the copies that arrived earlier, with any writes that only they have";
+
+  /** Whether going on would keep a part of each history. No operator's word allows that. */
+  public boolean mixesHistories() {
+    return doubts.contains(DISPUTED) && doubts.contains(TWO_COPIES);
+  }
+
   /** Whether an operator may give up every position. */
   public boolean mayBeNew() {
     return doubts.contains(MAY_BE_NEW);
