@@ -34,14 +34,14 @@ begin
     format($body$
       declare was text; became text; done text;
       begin
-        if tg_op = 'TRUNCATE' then perform suspend(); return null; end if;
+        if tg_op = 'TRUNCATE' then perform lose_key(%4$L); return null; end if;
         begin
-          was := %s;
-          became := %s;
+          was := %1$s;
+          became := %2$s;
         exception
           when datatype_mismatch then -- This session's plan is old.
             begin
-              execute %L into was, became using old, new;
+              execute %3$L into was, became using old, new;
             exception when others then
               done := lose_key(%4$L);
             end;
@@ -152,7 +152,9 @@ declare
   f fronted := named(wanted);
 begin
   perform suspend(), set_config('rangefence_front.suspended', 'on', true);
-  if exists (select from tree(f)) then
+  if exists (select from pg_class c join pg_namespace n on n.oid = c.relnamespace
+      where nspname = f.schema_name and relname = f.table_name and relkind in ('r', 'p')
+        and has_schema_privilege(n.oid, 'usage') and has_table_privilege(c.oid, 'update, delete, truncate')) then
     -- The parent first, as queries do. The order of DROP deadlocks with them.
     execute format('lock table %s', table_of(f));
   end if;

@@ -56,6 +56,16 @@ begin
   end loop;
 end $$;
 
+-- A snapshot goes on showing a row that another transaction has replaced, as a GRANT does, whatever this
+-- one then does to the new row. The shape has the versions of columns and triggers, but not of these.
+create function snapshot_may_hide_ddl() returns boolean language plpgsql as $$
+begin
+  if current_setting('transaction_isolation') = 'read committed' then return false; end if;
+  return exists (select from fronted f, tree(f) part,
+    lateral (select from pg_class c join pg_namespace n on n.oid = c.relnamespace
+      where c.oid = part and (c.xmax <> 0 or n.xmax <> 0) offset 0) replaced);
+end $$;
+
 -- It compares the shape with the one that the generation was opened on, which no snapshot hides. So a
 -- transaction whose snapshot is too old to show a fronted table finds a difference too. While none is
 -- open there is nothing to compare with, and suspending costs little.
@@ -76,8 +86,14 @@ begin
     return;
   end if;
   -- DDL that is harmless to this generation's tables may not be to those of the next, so none may open.
-  lock table rangefence_front.open_ddl in row exclusive mode;
-  if state() > 0 and shape() = opened('shape') then return; end if;
+  begin
+    lock table rangefence_front.open_ddl in row exclusive mode;
+  exception when invalid_schema_name then
+    -- It has waited for uninstall(), which comes after the last lease.
+    if to_regnamespace('rangefence_guard') is null then return; end if;
+    raise;
+  end;
+  if state() > 0 and shape() = opened('shape') and not snapshot_may_hide_ddl() then return; end if;
   perform suspend();
   perform arm_new_partition(part) from pg_event_trigger_ddl_commands(), tree(objid) part
     where command_tag in ('CREATE TABLE', 'ALTER TABLE') and classid = 'pg_class'::regclass
@@ -86,9 +102,11 @@ begin
 end $$;
 
 -- For replicated(). PostgreSQL hides it from plain roles, which can all see the primary's own position.
+-- An archiver such as pg_receivewal replays nothing, and is no standby.
 create function standbys_position() returns bigint language sql security definer set search_path from current
   return (select case when bool_or(state is null) is not true then
-      coalesce(min(flush_lsn - '0/0') filter (where state = 'streaming'), 9223372036854775807) end
+      coalesce(min(flush_lsn - '0/0') filter (where state = 'streaming' and replay_lsn is not null),
+        9223372036854775807) end
     from pg_stat_get_wal_senders()
     where not exists (select from pg_replication_slots where active_pid = pid and slot_type = 'logical'));
 

@@ -64,23 +64,39 @@ begin
 exception when sqlstate 'RF999' or lock_not_available then null;
 end $$;
 
+-- The user's own event triggers see this DDL, and may count on the usual search path.
+create function record_opening(opening json) returns void language plpgsql set search_path from current as $$
+declare
+  ddl text := format('create or replace function rangefence_front.last_opening() returns pg_catalog.void
+    language sql as %L', format('--%s--', opening));
+begin
+  set local search_path to default;
+  execute ddl;
+end $$;
+
 -- The state's lock is held until the commit, so whoever has it next finds the state with its record.
 create function open_generation(cluster bigint) returns void language plpgsql as $$
 declare
   found_shape bigint;
   kept text[];
+  closed bigint;
 begin
   lock table open_ddl in share mode nowait;
   select digest(string_agg(shape, ' ' order by name)), array_agg(name) filter (where problem is null)
     into found_shape, kept from survey();
   lock table state_lock in share update exclusive mode;
-  if state() = closed() then
-    set local synchronous_commit = local; -- No lease is given on an opening that a crash could undo.
+  closed := closed();
+  if state() <> closed then return; end if;
+  set local synchronous_commit = local; -- No lease is given on an opening that a crash could undo.
+  begin
     delete from opened_here;
     insert into opened_here values (seal('state', 1 + random_bits()), cluster, found_shape);
-    execute format('create or replace function rangefence_front.last_opening() returns void language sql as %L',
-      format('--%s--', json_build_object('id', random_bits(), 'cluster', cluster, 'shape', found_shape, 'kept', kept)));
-  end if;
+    perform record_opening(json_build_object('id', random_bits(), 'cluster', cluster, 'shape', found_shape, 'kept', kept));
+  exception when others then
+    -- Nobody has seen the row in opened_here, so no lease was given. But a rollback leaves a sequence as it is.
+    perform setval('state', closed);
+    update relay set trouble = 'the database refuses the DDL that opens a generation: ' || sqlerrm;
+  end;
 exception when lock_not_available then null; -- The relay tries again.
 end $$;
 

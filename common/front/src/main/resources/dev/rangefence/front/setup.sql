@@ -9,6 +9,9 @@ declare
   definitions json[] := '{}';
   tables text;
   changes_hands boolean;
+  dumpers text;
+  keeper name;
+  object text;
 begin
 set local search_path = pg_catalog, pg_temp;
 set local client_min_messages = warning;
@@ -56,8 +59,9 @@ end case;
 
 -- Each parent first, as queries do: the order of DROP deadlocks with them. And it lets go well within the
 -- usual deadlock_timeout, so that no writer of two tables is chosen to fail.
-select string_agg(to_regclass(format('%%I.%%I', d ->> 'schema_name', d ->> 'table_name'))::text, ', ' order by d ->> 'name')
-  into tables from unnest(definitions) d;
+select string_agg(c.oid::regclass::text, ', ' order by d ->> 'name') into tables
+  from unnest(definitions) d join pg_class c on c.relkind in ('r', 'p')
+    and c.oid = to_regclass(format('%%I.%%I', d ->> 'schema_name', d ->> 'table_name'));
 for attempt in 1 .. 25 loop
   begin
     set local lock_timeout = '200ms';
@@ -68,6 +72,13 @@ for attempt in 1 .. 25 loop
   end;
 end loop;
 set local lock_timeout = '5s';
+
+-- The roles that were granted all that a dump reads.
+with dumped as (select c.oid, relowner, relacl from pg_class c join pg_namespace n on n.oid = relnamespace
+    where nspname in ('rangefence_front', 'rangefence_guard') and relkind in ('r', 'S'))
+select string_agg(grantee::regrole::text, ', ') into dumpers
+  from (select grantee from dumped, aclexplode(relacl) where privilege_type = 'SELECT' and grantee not in (0, relowner)
+    group by grantee having count(distinct oid) = (select count(*) from dumped)) granted;
 drop schema if exists rangefence_front, rangefence_guard cascade;
 
 execute format('create schema rangefence_front authorization %%I', fronting);
@@ -75,15 +86,30 @@ perform set_config('role', fronting, true);
 execute $schema$
 %s$schema$;
 perform rangefence_front.adopt(definitions, changes_hands);
+if dumpers is not null then
+  execute format('grant usage on schema rangefence_front to %%1$s;
+    grant select on all tables in schema rangefence_front to %%1$s;
+    grant select on all sequences in schema rangefence_front to %%1$s', dumpers);
+end if;
 perform set_config('role', admin, true);
 
 create schema rangefence_guard;
 execute $schema$
 %s$schema$;
 
+-- All DDL would fail once the guard's owner was no superuser. So the one that initdb made gets it.
+keeper := (select case when rolsuper then pg_get_userbyid(10) else rolname end from pg_roles where rolname = current_user);
+for object in select 'schema rangefence_guard' union all
+    select o.type || ' ' || o.identity from pg_depend, pg_identify_object(classid, objid, 0) o
+      where refclassid = 'pg_namespace'::regclass and refobjid = to_regnamespace('rangefence_guard') loop
+  execute format('alter %%s owner to %%I', object, keeper);
+end loop;
+
 create event trigger rangefence_before_ddl on ddl_command_start execute function rangefence_guard.before_ddl();
 create event trigger rangefence_after_ddl on ddl_command_end execute function rangefence_guard.after_ddl();
 alter event trigger rangefence_before_ddl enable always;
 alter event trigger rangefence_after_ddl enable always;
+execute format('alter event trigger rangefence_before_ddl owner to %%1$I;
+  alter event trigger rangefence_after_ddl owner to %%1$I', keeper);
 set local search_path to default;
 end $setup$;

@@ -23,11 +23,15 @@ create unlogged table opened_here(state bigint, cluster bigint, shape bigint);
 create function make_signals() returns void language plpgsql set client_min_messages = warning as $$
 declare
   signal text;
+  dumpers text;
 begin
   foreach signal in array '{heartbeat,next_round,called,asleep}'::text[]
       || array(select 'receipt_' || generate_series(0, 63)) loop
+    dumpers := (select string_agg(grantee::regrole::text, ', ') from pg_class, aclexplode(relacl)
+      where oid = to_regclass('rangefence_front.' || signal) and privilege_type = 'SELECT' and grantee <> 0);
     execute format('drop sequence if exists rangefence_front.%1$I;
       create unlogged sequence rangefence_front.%1$I minvalue -9223372036854775808', signal);
+    if dumpers is not null then execute format('grant select on rangefence_front.%I to %s', signal, dumpers); end if;
   end loop;
 end $$;
 select make_signals();

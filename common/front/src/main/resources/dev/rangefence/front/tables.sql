@@ -15,20 +15,21 @@ create function table_of(f fronted) returns text language sql stable
   return format('%I.%I', f.schema_name, f.table_name);
 
 -- A table and its partitions. Unlike pg_partition_tree, it locks none of them.
+-- An old snapshot can show two versions of one row of the catalog: its own, and this transaction's.
 create function tree(root oid) returns setof oid language sql stable
 begin atomic
   with recursive part(oid) as (
     select root where root is not null
     union all
     select unnest(array(select inhrelid from pg_inherits where inhparent = part.oid)) from part
-      where (select relhassubclass from pg_class c where c.oid = part.oid))
+      where (select bool_or(relhassubclass) from pg_class c where c.oid = part.oid))
   select oid from part;
 end;
 
 create function tree(f fronted) returns setof oid language sql stable
 begin atomic
-  select tree((select c.oid from pg_class c join pg_namespace n on n.oid = c.relnamespace
-    where n.nspname = f.schema_name and c.relname = f.table_name));
+  select tree(c.oid) from pg_class c join pg_namespace n on n.oid = c.relnamespace
+    where n.nspname = f.schema_name and c.relname = f.table_name;
 end;
 
 -- The type that a key's part is read as, or null if equal values could be spelled in two ways.

@@ -53,7 +53,7 @@ exception when insufficient_privilege then
   perform enqueue(null);
 end $$;
 
--- For a row whose key could not be worked out. That ends the generation, unless it leaves the table out.
+-- For TRUNCATE, or a row whose key could not be worked out. That ends the generation, unless it leaves the table out.
 create function lose_key(name text) returns void language plpgsql as $$
 begin
   lock table open_ddl in row exclusive mode;

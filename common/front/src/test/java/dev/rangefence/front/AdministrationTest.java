@@ -63,6 +63,50 @@ final class AdministrationTest extends Stage {
   }
 
   @Test
+  void removeNeedsNoRightOnTheTable() throws Exception {
+    superuser.run("alter table grants owner to writer");
+    admin.remove("acl");
+    assertThat(owner.text("select 1 from pg_trigger")).isEmpty();
+  }
+
+  @Test
+  void setupAndRemoveTakeANameThatIsNoTableAnyMore() throws Exception {
+    owner.run("drop table grants; create materialized view grants as select 1 securable");
+    setUp();
+    admin.remove("acl");
+    assertThat(admin.status().tables()).isEmpty();
+  }
+
+  @Test
+  void theSuperuserWhoRanSetupMayBeDemotedAndDropped() throws Exception {
+    superuser.run("create role dba login superuser");
+    login("dba").run(Schemas.guardFor("owner"));
+    superuser.run("alter role dba nosuperuser");
+    owner.run("create table other()");
+    superuser.run("drop role dba");
+    sit(CLUSTER);
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  @Test
+  void aRoleThatCouldDumpStillCanOnceOurObjectsAreMadeAnew() throws Exception {
+    superuser.run(
+        """
+        create role "Back up" login; grant usage on schema rangefence_front to "Back up", writer;
+        grant select on all tables in schema public, rangefence_front to "Back up";
+        grant select on all sequences in schema rangefence_front to "Back up";
+        grant select on rangefence_front.relay to writer
+        """);
+    setUp();
+    owner.run("select rangefence_front.make_signals()");
+    assertThat(folder.resolve("primary").resolve(dump("-UBack up"))).content().contains("alice");
+    assertThat(
+            owner.text("select has_table_privilege('writer', 'rangefence_front.secret', 'select')"))
+        .contains("f");
+  }
+
+  @Test
   void aPublicationOfAllTablesHasNoneOfOurs() throws Exception {
     superuser.run("create publication everything for all tables");
     assertThat(owner.text("select string_agg(tablename, ' ') from pg_publication_tables"))

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DdlTest extends Stage {
   @ParameterizedTest
@@ -98,6 +99,67 @@ final class DdlTest extends Stage {
     reopen();
     owner.run("alter table late disable trigger user");
     reopen();
+    assertThat(standing().generation()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "grants, alter table grants rename to former",
+    "grants, alter table grants rename to former; create table grants(like former)",
+    "grants, alter table grants enable row level security",
+    "schema public, alter schema public rename to former"
+  })
+  void aGrantSinceTheSnapshotHidesNoDdl(String granted, String ddl) throws Exception {
+    long generation = standing().generation();
+    owner.run("begin isolation level repeatable read; create table harmless()");
+    superuser.run("grant all on " + granted + " to public");
+    assertThat(standing().generation()).isEqualTo(generation);
+
+    owner.run(ddl);
+    assertThat(standing().generation()).isZero();
+    owner.run("commit");
+  }
+
+  @Test
+  void otherDdlMayWaitForTheLastRemove() throws Exception {
+    owner.run("begin; select rangefence_front.remove('acl'); drop schema rangefence_front cascade");
+    CompletableFuture<Void> ddl = begin(login("owner"), "create table other()");
+    await("exists (select from pg_locks where not granted)");
+    owner.run("commit");
+    ddl.join();
+    assertThat(owner.text("select to_regclass('other')")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("the event trigger and DROP SCHEMA lock our objects in opposite orders")
+  void otherDdlDoesNotDeadlockWithSetup() throws Exception {
+    rewrite("after_ddl", "if state()", "perform pg_advisory_xact_lock_shared(9); if state()");
+    superuser.run("select pg_advisory_lock(9)");
+    CompletableFuture<Void> ddl = begin(owner, "create table other()");
+    await("exists (select from pg_locks where not granted)");
+    CompletableFuture<Void> setup = begin(login("rangefence"), Schemas.guardFor("owner"));
+    await("exists (select from pg_locks where not granted and locktype = 'relation')");
+    superuser.run("select pg_advisory_unlock(9)");
+    CompletableFuture.allOf(ddl, setup).join();
+    assertThat(owner.text("select to_regclass('other')")).isPresent();
+  }
+
+  @Test
+  void ourSchemaCannotBeRenamedAwayFromTheEventTriggers() {
+    assertThatThrownBy(() -> owner.run("alter schema rangefence_front rename to aside"))
+        .hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void truncateEndsOnlyAGenerationThatKeepsTheTable() throws Exception {
+    frontPartitions();
+    admin.add("again", "parts", List.of("id"), List.of());
+    admin.pause("again");
+    admin.pause("acl");
+    reopen();
+    owner.run("begin; truncate grants");
+    assertThat(standing().kept()).containsExactly("parts");
+    owner.run("truncate parts");
     assertThat(standing().generation()).isZero();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.store.FrontedStore.Filled;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +48,24 @@ final class LostCommitsTest extends Stage {
           create function rangefence_guard.standbys_position() returns bigint return 666
           """);
       assertThat(fill("acl/1").replicated()).as("another role's code is not run").isZero();
+    }
+  }
+
+  @Test
+  void aValueWaitsForNoArchiver() throws Exception {
+    superuser.run("select pg_create_physical_replication_slot('archive', true)");
+    CompletableFuture<Void> archiver =
+        CompletableFuture.runAsync(
+            () -> server.runClient("pg_receivewal", "-D.", "-Sarchive", "-s1", "--no-loop"));
+    try {
+      await("exists (select from pg_stat_get_wal_senders() where state = 'streaming')");
+      superuser.run("select pg_switch_wal()");
+      awaitStandbyAt(0);
+      write(owner, REVOKE);
+      assertThat(isReplicated("acl/1")).isTrue();
+    } finally {
+      superuser.run("select pg_terminate_backend(pid, 60000) from pg_stat_replication");
+      archiver.exceptionally(_ -> null).join();
     }
   }
 

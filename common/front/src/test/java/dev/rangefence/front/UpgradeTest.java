@@ -7,9 +7,11 @@ import dev.rangefence.postgres.Primary;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Starts from pg_dump's copy of a database that 0.4.0 has fronted, with a generation open. It has
@@ -87,5 +89,42 @@ final class UpgradeTest extends Stage {
       assertThatThrownBy(() -> owner.run(attempt), "%s", attempt)
           .hasMessageContaining("canceling statement");
     }
+  }
+
+  @Test
+  void aRoleThatCouldDumpStillCan() throws Exception {
+    superuser.run(
+        """
+        create role backup login; grant usage on schema %s to backup;
+        grant select on all tables in schema %<s to backup;
+        grant select on all sequences in schema %<s to backup
+        """
+            .formatted("public, rangefence_front, rangefence_guard"));
+    setUp();
+    assertThat(folder.resolve("primary").resolve(dump("-Ubackup"))).content().contains("alice");
+  }
+
+  @Test
+  @ExpectedToFail("the event trigger of 0.4.0 is already running, and its objects go")
+  void otherDdlMayWaitForSetup() throws Exception {
+    Session setup = login("rangefence");
+    setup.run("begin; " + Schemas.guardFor("owner"));
+    CompletableFuture<Void> ddl = begin(owner, "create table other()");
+    await("exists (select from pg_locks where not granted)");
+    setup.run("commit");
+    ddl.join();
+    assertThat(owner.text("select to_regclass('other')")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("the dump drops only the objects that it has, so the two formats are mixed")
+  void anOldDumpMayBeRestoredOverTheNewSchemas() throws Exception {
+    String file = dump("--clean", "--if-exists");
+    superuser.run(Schemas.guardFor("owner"));
+    admin.pause("acl");
+    server.runClient("psql", "-f", file, databaseName);
+    owner.run(REVOKE);
+    assertThat(read("acl/1")).contains("none");
+    owner.run("create table other()");
   }
 }
