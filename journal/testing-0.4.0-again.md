@@ -29,8 +29,8 @@ New testers then tried the fixes, and that paid: most of the larger ones had cau
 | A slow refusal stretches no small write | Writes fail on a link that has become very slow |
 | A gateway charges before it unpacks | Three other commands still fill its heap |
 | Fronted reads check the catalog | `VALIDATE CONSTRAINT` still tore a read |
-| The fronting format 2 | A user's event trigger, a demoted superuser, an archiver of the log and several other acts of administration each broke something. None gave a stale read |
-| No deletion without proof | `recover` ended a dispute and dropped confirmed writes, and a false dispute could stop the cluster |
+| The fronting format 2 | A user's event trigger, a demoted superuser, an archiver of the log and several other acts of administration each broke something. One, DDL under an old snapshot, could have given a stale read |
+| No deletion without proof | `recover` ended a dispute and dropped confirmed writes. A dispute ended by itself after `gone-after`, and 31 and 33 of 48 revoked grants were then served. A false dispute could stop the cluster |
 
 The README's known issues say which of these are still open.
 
@@ -45,6 +45,9 @@ Two reruns on cores that were full failed before that step, when a cold cluster 
 - The store through a pooler under faults, `pg_repack`, and the store's routines under another `search_path`.
 - The upgrade's lock on the guards has no timeout, and might stall writes behind `REINDEX CONCURRENTLY`.
 - Queued conditional batches may still collapse if a check takes over half a second.
+- Two cache servers with closed ports can be each other's reference, so that neither is barred. `recover --without-missing` may delete disks of a named group that it has not named.
+- One of three simultaneous drains, with a node dead, once hung for 120 s on a starved host.
+- A subscription that switches roles, or `synchronous_commit = off` after an immediate flush, may escape a fronted commit's forced flush.
 - gunicorn, gevent, and a rotation of secrets with ioredis, Jedis and Lettuce.
 - Linked mode beside fronted tables, and with an application's own accounts.
 - An `--abandon` that fails halfway, and copies of large replicas with a second fault.
