@@ -14,11 +14,7 @@ import java.util.Map;
 
 /** The fault proxy of a local cluster, in a process of its own so that it outlives each command. */
 final class ProxyProcess {
-  /** With a carrier thread for each core, waking them takes most of the proxy's CPU. */
-  private static final List<String> JVM_OPTIONS =
-      List.of("-Xmx768m", "-Djdk.virtualThreadScheduler.parallelism=2");
-
-  private static final RoleSpec OPTIONS = new RoleSpec(1, Map.of(), JVM_OPTIONS, List.of());
+  private static final RoleSpec OPTIONS = new RoleSpec(1, Map.of(), List.of("-Xmx768m"), List.of());
 
   private final FolderProcess process;
   private final int controlPort;

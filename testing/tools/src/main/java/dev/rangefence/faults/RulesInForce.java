@@ -85,11 +85,6 @@ final class RulesInForce {
     }
   }
 
-  synchronized void closeAll() {
-    connections.forEach(Connection::close);
-    heal();
-  }
-
   private void publish() {
     List<Rule> inForce = rules();
     connections.forEach(

@@ -20,6 +20,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -157,6 +158,28 @@ class FaultProxyTest {
       faults.heal();
 
       assertThat(ends.storage.getInputStream().readNBytes(flood.length)).isEqualTo(flood);
+    }
+  }
+
+  /** Busy connections once did the same to the proxy's own virtual threads. */
+  @Test
+  void aNewConnectionAndANewRuleWaitForNoBusyVirtualThread() throws Exception {
+    int carriers = Runtime.getRuntime().availableProcessors();
+    CountDownLatch busy = new CountDownLatch(carriers);
+    CompletableFuture<Void> done = new CompletableFuture<Void>().orTimeout(30, TimeUnit.SECONDS);
+    for (int i = 0; i < carriers; i++) {
+      Thread.startVirtualThread(() -> {
+        busy.countDown();
+        while (!done.isDone()) {
+          Thread.onSpinWait();
+        }
+      });
+    }
+    busy.await();
+    try (Ends ends = connect()) {
+      faults.add(Rule.cut("cache-2", "storage"));
+      assertCarries(ends.cache, ends.storage);
+      assertThat(done.complete(null)).as("the carriers are still busy").isTrue();
     }
   }
 

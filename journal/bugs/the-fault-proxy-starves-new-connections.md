@@ -1,0 +1,35 @@
+# The fault proxy kept new connections waiting for seconds
+
+Found by CI, on a commit that had passed a whole run on another machine. `verify upgrade` failed one check, "the gateway serves at the end": the first `SET` through the restarted gateway was refused after its 1.5 s, with "the server does not answer". No read of the load had failed, and no lease had run out. We had that message and no logs.
+
+## The trace
+
+The first guesses were a lost ping on a new link, a cache server whose loop stood still, and a gateway too cold to finish in time. A detour should have covered the first, and it needs a new connection too. So we suspected new connections as such.
+
+A scratch copy of the scenario ran on six cores. At its end it restarted the gateway again and again, and timed the first commands. Another thread asked the proxy for its rules every 50 ms, over a new connection, which involves no node.
+
+- The proxy took over 200 ms for that 216 times in about four minutes, and up to 2.4 s.
+- During the longest wait, the gateway's links to three cache servers stayed in their handshake. All opened within 100 ms of the proxy's answer. Links that were already open were never quiet for more than about 0.4 s.
+- Both carrier threads of the proxy were running or waiting for a core 95% of the time.
+
+## The cause
+
+The proxy started four virtual threads for each connection. By our reading of the JDK's scheduler, a new virtual thread goes to a shared queue, and a carrier looks there only when its own queue is empty. Steady traffic keeps that queue filled. We did not confirm this inside the scheduler.
+
+So the test rig added a fault that no scenario had asked for. It also put rules in force late, since each command came over a new connection.
+
+## The fix
+
+| Proxy, on the same six cores | Waits over 200 ms | Its CPU, sampled for 5 s |
+|---|---|---|
+| Virtual threads on two carriers | 216, up to 2,411 ms | about 55% of a core |
+| A platform thread in place of each, 1,542 in all | 1, of 221 ms, in a run that we ended after two minutes | 109% |
+| **Two Netty event loops** | none in five minutes, with 25 restarts of the gateway | 30 and 35% |
+
+Platform threads were the smallest change, but would have taken CPU from every scenario. An event loop serves each ready socket once a round, so it is fair by its design. The rules and their effects are as before. A caller that sends no preamble is no longer dropped after 30 s. No scenario's limit, load or seed changed.
+
+On those six cores, a restarted gateway's first connection, `SET` and `GET` still took up to 1.3 s together, against about 0.3 s for later ones. Its code is cold then, and it opens each link at first need.
+
+## The test
+
+`FaultProxyTest.aNewConnectionAndANewRuleWaitForNoBusyVirtualThread` keeps every carrier busy, and then opens a connection and adds a rule. It fails on the earlier proxy.
