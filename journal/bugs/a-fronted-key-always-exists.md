@@ -7,4 +7,7 @@ The manual shows a check that looks at the rows, and each page with a check of s
 
 Making such a key absent was the other option. It would break every program that parses `[]`, as the manual has told it to.
 
-Test: `FrontReadsIT`, which also runs the manual's check.
+`found()` in Java and an entry's truth in Python are now false for such a key, while its value stays `[]`. So the usual check is right, and a program that parses the value works as before. `hasValue()` is the former `found()`.
+Node, Redis clients, decoders, `readInPlace` and the exit code of `get` have only the value to go by. `aKeyWithNoRowsHasNoValue` in `FrontedReadsTest` is expected to fail.
+
+Tests: `FrontReadsIT`, which also runs the manual's check, `FrontedReadsTest` and `test_answers.py`.

@@ -9,6 +9,8 @@ Key = str | bytes
 Version = NewType("Version", str)
 """Names one state of a key, with a value or without. Every write of the key ends it for good."""
 
+_FRONTED_VERSIONS = range(0b11100 << 58, 0b11110 << 58)
+
 
 def to_bytes(text: Key) -> bytes:
     if isinstance(text, str):
@@ -24,12 +26,17 @@ def to_text(key: bytes) -> str:
 
 @dataclass(slots=True)
 class Entry:
-    """A key's value, or None, and its version. It is true if the key has a value."""
+    """A key's value, or None, and its version. It is true if the key has a value.
+
+    The key of a fronted table is true only if it has rows.
+    """
 
     value: bytes | None
     version: Version
 
     def __bool__(self) -> bool:
+        if self.value == b"[]":
+            return int(self.version) not in _FRONTED_VERSIONS
         return self.value is not None
 
 

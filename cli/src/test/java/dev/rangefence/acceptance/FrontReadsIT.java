@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Reason;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.cluster.ApplicationDatabase;
 import dev.rangefence.cluster.ClusterAccess;
@@ -185,6 +187,32 @@ class FrontReadsIT {
       database.psql("update t set n = 8");
       List<?> third = send(redis, "RF.STEP", (byte[]) second.getFirst(), "GET", "none");
       assertThat(text(third.get(1))).containsSubsequence("[{\"n\":8}]", "[{\"n\":8}]");
+    }
+  }
+
+  @Test
+  void aKeyWithNoRowsIsNotFoundAndKeepsItsValue() throws Exception {
+    Key none = Key.of("sql/t/404");
+    assertThat(client.getAll(List.of(ROW, none)))
+        .extracting(Versioned::found)
+        .containsExactly(true, false);
+    assertThat(Decoder.of(client, Bytes::toUtf8, 1 << 20).get(none)).contains("[]");
+    assertThat(Cli.on(cluster).ok("get", none).out()).isEqualTo("[]");
+    try (Jedis redis = gateway()) {
+      assertThat(redis.get(none.toUtf8())).isEqualTo("[]");
+      assertThat(text(send(redis, "RF.STEP", bytes("0"), "GET", none))).contains("[[[], ");
+    }
+  }
+
+  @Test
+  void aKeyThatNoRetryCanReadIsNotCalledUnavailable() throws Exception {
+    try (Jedis redis = gateway()) {
+      for (String key : List.of("sql/t/01", "sql/nameless/1")) {
+        assertThatThrownBy(() -> client.get(Key.of(key)))
+            .isInstanceOfSatisfying(
+                ReadException.class, e -> assertThat(e.reason()).isEqualTo(Reason.DENIED));
+        assertThatThrownBy(() -> redis.get(key)).hasMessageStartingWith("ERR ");
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -34,6 +35,9 @@ final class Readers implements AutoCloseable {
 
   private static final String TABLE_CHANGED = PSQLState.SERIALIZATION_FAILURE.getState();
   private static final int MAX_ATTEMPTS = 3;
+
+  /** The states of a name or column that is gone, no table, no schema, and row security. */
+  private static final Set<String> UNREADABLE = Set.of("P0001", "42P01", "3F000", "42501");
 
   /** Each takes a place in the database's table of locks. */
   private static final int KEYS_PER_PROBE = 32;
@@ -72,7 +76,7 @@ final class Readers implements AutoCloseable {
   private CompletableFuture<List<Filled>> add(List<Key> keys, @Nullable String fillOf) {
     if (!keys.stream().allMatch(Readers::isText)) {
       return CompletableFuture.failedFuture(
-          StoreUnavailable.rejected(
+          unreadable(
               "the key of a fronted table is text in UTF-8, of up to %d bytes"
                   .formatted(Fronted.MAX_KEY_BYTES)));
     }
@@ -132,7 +136,10 @@ final class Readers implements AutoCloseable {
         try {
           deliver(batch, queryBetweenDdl(session, batch));
         } catch (SQLException e) {
-          StoreUnavailable failure = FrontedDatabase.failure(session, e);
+          StoreUnavailable failure =
+              UNREADABLE.contains(String.valueOf(e.getSQLState()))
+                  ? unreadable(Session.describe(e))
+                  : FrontedDatabase.failure(session, e);
           batch.forEach(read -> read.result().completeExceptionally(failure));
         }
       }
@@ -216,7 +223,11 @@ final class Readers implements AutoCloseable {
   }
 
   private static void reject(Read read, String why) {
-    read.result().completeExceptionally(StoreUnavailable.rejected(why));
+    read.result().completeExceptionally(unreadable(why));
+  }
+
+  private static StoreUnavailable unreadable(String why) {
+    return StoreUnavailable.rejected(Fronted.UNREADABLE + why);
   }
 
   @Override

@@ -146,7 +146,7 @@ declare
 begin
   if pg_is_in_recovery() or current_setting('transaction_isolation') <> 'read committed'
       or pg_current_xact_id_if_assigned() is not null then
-    raise 'a read needs the primary, and a fresh transaction at read committed';
+    raise invalid_parameter_value using message = 'a read needs the primary, and a fresh transaction at read committed';
   end if;
   once := read_once(keys);
   changed := (select min(table_of(named(s.name))) from jsonb_each_text(once.stamps) s(name, stamp)

@@ -10,7 +10,10 @@ public enum Reason {
   OVERLOADED,
   /** A value, a batch or the number of keys is past its limit. */
   TOO_LARGE,
-  /** Wrong credentials, a missing right, another cluster or another version. */
+  /**
+   * Wrong credentials, a missing right, another cluster or another version. Or a fronted key that
+   * is misspelled, or whose table or column is gone.
+   */
   DENIED,
   /** The calling thread was interrupted while it waited. Its interrupt flag is set again. */
   INTERRUPTED,

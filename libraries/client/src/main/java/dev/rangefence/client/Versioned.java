@@ -2,13 +2,14 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Fronted;
 import java.util.NoSuchElementException;
 
 /**
  * What a read found: a value and its version, or nothing. It is immutable, so the client hands the
  * same bytes to every reader without copying them.
  *
- * @param value the key's value; asking for it throws unless the key was {@link #found}
+ * @param value the key's value; asking for it throws unless the key {@linkplain #hasValue has one}
  * @param version equals {@link Version#ABSENT} if the key has no value, and then tells that absence
  *     from others as a {@linkplain Condition#ifVersion condition}
  */
@@ -17,10 +18,15 @@ public record Versioned(Bytes value, Version version) {
   public static final Versioned ABSENT = new Versioned(Bytes.EMPTY, Version.ABSENT);
 
   /**
-   * Whether the key has a value. An empty value is a value. The key of a fronted table always has
-   * one, which is {@code []} if it has no rows.
+   * Whether the key has a value. An empty value is a value. The key of a fronted table is found
+   * only if it has rows.
    */
   public boolean found() {
+    return hasValue() && !(Fronted.isVersion(version.value()) && value.equals(Fronted.NO_ROWS));
+  }
+
+  /** As {@link #found}, but also true for a fronted key with no rows, whose value is {@code []}. */
+  public boolean hasValue() {
     return !version.isAbsent();
   }
 
@@ -31,7 +37,7 @@ public record Versioned(Bytes value, Version version) {
    */
   @Override
   public Bytes value() {
-    if (!found()) {
+    if (!hasValue()) {
       throw new NoSuchElementException("the key has no value");
     }
     return value;

@@ -18,14 +18,18 @@ import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of fronted keys that are not all in memory. The keys of each tag have their own owner. */
 final class FrontedReadsTest {
@@ -80,6 +84,50 @@ final class FrontedReadsTest {
       long version = world.await(client.getAsync(COLD.getFirst())).version().value();
       assertThat(Fronted.isFleeting(version)).isEqualTo(fill == 1);
     }
+  }
+
+  @Test
+  void aKeyWithNoRowsIsNotFound() {
+    commit(COLD.getFirst(), Fronted.NO_ROWS);
+    world.await(client.putAsync(Key.of("stored"), Fronted.NO_ROWS));
+    assertThat(
+            world.await(
+                client.getAllAsync(List.of(COLD.getFirst(), COLD.getLast(), Key.of("stored")))))
+        .extracting(Versioned::found)
+        .containsExactly(false, true, true);
+  }
+
+  @Test
+  @ExpectedToFail("its value is [], so Node, Redis clients, decoders and readInPlace get a value")
+  void aKeyWithNoRowsHasNoValue() {
+    commit(COLD.getFirst(), Fronted.NO_ROWS);
+    assertThat(world.await(client.getAsync(COLD.getFirst())).hasValue()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("no snapshot can pause SQL writers")
+  void aSnapshotEndsThoughItsChoiceOfKeysChangesInEveryStep() {
+    Key pointer = COLD.getFirst();
+    IntStream.range(0, 100).forEach(n -> rows.put(Key.of("sql/t/" + n), ROWS));
+    commit(pointer, Bytes.utf8("sql/t/0"));
+    Queue<Runnable> steps = new ArrayDeque<>();
+    CompletableFuture<Versioned> target =
+        client.snapshotAsync(
+            view ->
+                view.getAsync(pointer)
+                    .thenComposeAsync(it -> view.getAsync(Key.of(it.value().toUtf8())), steps::add),
+            Duration.ofMinutes(5));
+    for (int n = 1; n < 100 && !target.isDone(); n++) {
+      world.runFor(Duration.ofSeconds(1)); // The next run reads the pointer.
+      commit(pointer, Bytes.utf8("sql/t/" + n));
+      Optional.ofNullable(steps.poll()).ifPresent(Runnable::run);
+    }
+    assertThat(target).isCompleted();
+  }
+
+  private void commit(Key key, Bytes value) {
+    database.write(Map.of(key, value), Duration.ofSeconds(10));
+    world.runFor(Duration.ofSeconds(1));
   }
 
   /** Its keys and values together would not fit in a frame. */

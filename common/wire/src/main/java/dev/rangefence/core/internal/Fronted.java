@@ -1,5 +1,6 @@
 package dev.rangefence.core.internal;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,11 @@ public final class Fronted {
 
   /** An ordinary stored key. It exists before any fronted row is served (F11). */
   public static final Key MARK = Key.of("rangefence-fronts-sql-5f0c1b7e");
+
+  public static final Bytes NO_ROWS = Bytes.utf8("[]");
+
+  /** Begins the cause of a refusal that any server would repeat. */
+  public static final String UNREADABLE = "the fronted key cannot be read: ";
 
   /** As many as one snapshot may have. */
   public static final int MAX_KEYS_TOGETHER = 131_072;

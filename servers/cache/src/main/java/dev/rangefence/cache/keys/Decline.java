@@ -2,6 +2,7 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.internal.Causes;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.history.Gate;
@@ -28,10 +29,12 @@ public record Decline(Refusal refusal, String cause) {
     if (failure == null || !(Causes.unwrap(failure) instanceof StoreUnavailable error)) {
       return UNAVAILABLE;
     }
-    Refusal refusal = error.isRejected() ? Refusal.STORAGE_ERROR : Refusal.UNAVAILABLE;
-    return error.isOverloaded()
-        ? OVERLOADED
-        : new Decline(refusal, String.valueOf(error.getMessage()));
+    String cause = String.valueOf(error.getMessage());
+    if (error.isRejected()) {
+      boolean forGood = cause.startsWith(Fronted.UNREADABLE);
+      return new Decline(forGood ? Refusal.FORBIDDEN : Refusal.STORAGE_ERROR, cause);
+    }
+    return error.isOverloaded() ? OVERLOADED : new Decline(Refusal.UNAVAILABLE, cause);
   }
 
   boolean isOverload() {
