@@ -5,7 +5,8 @@
  * The invariant: whatever an owner or a client may serve without asking is what SQL shows now.
  * The one exception is a commit that the database itself has lost, and it ends with the next commit.
  * Time appears only as "these leases have run out". front-snapshots.pml has reads of several keys,
- * and front-restores.pml has what the state and a receipt prove.
+ * and front-restores.pml has what the state and a receipt prove. front-unanswered.pml and front-ddl.pml
+ * have the cases that need no full closing.
  *
  *   MOVE     the range moves, with a warm hand-over (M1)
  *   CRASH    the database crashes or is replaced by a copy, and may lose commits

@@ -13,3 +13,10 @@ The cause is in PostgreSQL, whose source has had a fix since June 2026 ("Fix unl
 | **Log the state and the secret** | Chosen. A replayed secret is not sealed, so writers close the generation and touch no other sequence. The next relay, or `front resume`, makes the others anew. |
 
 A crash no longer resets the state. So an open generation also needs its row in an unlogged table. The cost is 47 small records in the log for each closing.
+
+## `pg_dump` fails until then
+
+Status: open. Test: `aDumpNeedsNoClusterAfterAnEarlyPromotion` in `CrashesTest`, which is expected to fail.
+
+A dump reads every sequence, and runs none of our code first. The primary cannot make a standby write the sequence's first page. So only logged sequences would help.
+An idle relay would then write about 25 records and use about ten transaction ids a second, for ever and in every database. We estimated that from the code, and did not build it.

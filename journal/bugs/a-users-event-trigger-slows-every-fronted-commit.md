@@ -1,6 +1,6 @@
 # A user's event trigger slowed every fronted commit
 
-Status: fixed, except that a trigger which refuses all DDL keeps tables out of memory. Tests: `UsersEventTriggersTest`.
+Status: fixed, except for a freeze beside a trigger that is enabled always. Tests: `UsersEventTriggersTest`.
 
 An independent test added an ordinary trigger that audits DDL. Each commit then took up to 2.5 s.
 The relay seals the state and then runs DDL, under our search path, where the trigger did not find its table. The rollback left the sequence open, so writers sat out one closing after another.
@@ -8,4 +8,7 @@ The relay seals the state and then runs DDL, under our search path, where the tr
 That DDL now runs under the role's usual search path. If it still fails, the relay sets the state back to closed while it holds the state's lock, and `front status` shows the error. No lease can have been given, since a lease needs the row that was rolled back.
 We did not move the DDL before the seal, since our own event trigger would then need an exception.
 
-A generation still cannot open without DDL. `oneThatRefusesAllDdlKeepsNoTableOutOfMemory` is expected to fail.
+A trigger that refused all DDL still kept tables out of memory. We found no record that can replace the function's text: a restore sets a sequence back, a snapshot hides a row, and any reader can block a relation's new file.
+So if the relay's DDL is refused, the guard runs it with `session_replication_role = replica`. It runs that one statement, whose body is a comment. A trigger on a view starts it, since a restore can lose a grant.
+
+The guard declines while any trigger of the user's would fire all the same, since that would run as a superuser in the fronting role's session. `norDoesOneThatIsEnabledAlways` is expected to fail.

@@ -14,5 +14,4 @@ With other locks it hung commits and all DDL. It also learned written keys, sinc
 
 The test's scripts imitate the old locks, so their passing says little. `OtherUsersTest` pursues their goals against the new ones: it copies a waiting writer's ticket, holds every advisory lock that it has seen, and queues at the gate.
 
-Two powers are left, each with a test that is expected to fail. Any user can keep tables out of memory, for instance with an open transaction that has run DDL.
-And its DDL under a snapshot from before a migration ends the generation, which holds up commits for 2.3 s. The event trigger cannot tell that snapshot from one that hides a fronted table.
+The lesser powers have [an entry of their own](any-ddl-keeps-fronted-tables-out-of-memory.md).

@@ -1,6 +1,6 @@
 # Fronting made the application's own commits fail
 
-Status: fixed, but for two cases. Tests: `AdministrationTest`, and `aCopyWorksAsItIs` in `RestoresTest`.
+Status: fixed. Tests: `AdministrationTest`, and `aCopyWorksAsItIs` in `RestoresTest`.
 
 Independent tests found these.
 
@@ -12,7 +12,4 @@ Independent tests found these.
 | The transaction turned read-only. | The commit deleted a row and set a sequence. | The row is deleted when it is queued. A read-only commit waits for the relay to wake by itself, for up to 200 ms. |
 | With `exit_on_error` | We give locks back by raising an error. | Our functions turn it off. |
 
-Two cases are left, each with a test that is expected to fail.
-
-- After an outage with no writer, commits that time out in under 2.3 s fail until their waits add up to that. SQL has no monotonic clock. Trusting the wall clock would turn one step of it into a stale read, so only sleeping counts.
-- A read-only transaction cannot end the generation. So its commit fails if it is the first after the cluster has died, unless `SET CONSTRAINTS ALL IMMEDIATE` came between its writes and its turning read-only.
+Two more cases have entries of their own: [the first commit after an outage](the-first-commit-after-an-outage-waits.md), and [a read-only one](a-read-only-commit-cannot-end-a-generation.md).

@@ -70,7 +70,7 @@ public final class FrontAdmin implements AutoCloseable {
 
   private void install() throws SQLException {
     if (!isGuarded() || !exists("rangefence_front")) {
-      setUp("DDL could go unseen without two event triggers");
+      setUp("DDL could go unseen without three event triggers");
     }
   }
 
@@ -78,8 +78,9 @@ public final class FrontAdmin implements AutoCloseable {
   private boolean isGuarded() throws SQLException {
     return isTrue(
         """
-        2 = (select count(*) from pg_event_trigger
-          where evtenabled = 'A' and evtname in ('rangefence_before_ddl', 'rangefence_after_ddl'))
+        3 = (select count(*) from pg_event_trigger
+          where evtenabled = 'A' and evtname in
+            ('rangefence_before_ddl', 'rangefence_after_drop', 'rangefence_after_ddl'))
         """);
   }
 
@@ -129,7 +130,8 @@ public final class FrontAdmin implements AutoCloseable {
         session.run("select rangefence_front.remove(?)", name);
       }
       if (isTrue(isEmpty)) {
-        session.run("drop schema rangefence_front cascade");
+        // Other DDL takes that lock before any other of ours.
+        session.run("lock table rangefence_front.open_ddl; drop schema rangefence_front cascade");
         // The guard has removed itself, unless its event triggers are off.
         if (isTrue("has_schema_privilege(to_regnamespace('rangefence_guard'), 'usage')")) {
           session.run("select rangefence_guard.uninstall()");

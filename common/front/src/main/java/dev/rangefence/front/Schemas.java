@@ -37,12 +37,15 @@ public final class Schemas {
     return script("setup")
         .formatted(
             "E'" + role.replace("\\", "\\\\").replace("'", "''") + "'",
+            script("upgrade"),
             FORMAT,
             "set local search_path = rangefence_front, pg_temp;\n"
                 + scripts("state")
                 + inBoth
-                + scripts("posts", "writers", "commands", "relay", "leases", "reads"),
-            "set local search_path = rangefence_guard, pg_temp;\n" + inBoth + scripts("ddl"));
+                + scripts("unanswered", "posts", "writers", "commands", "relay", "leases", "reads"),
+            "set local search_path = rangefence_guard, pg_temp;\n"
+                + inBoth
+                + scripts("ddl", "guard"));
   }
 
   private static String scripts(String... names) {

@@ -74,7 +74,7 @@ begin
   end loop;
   execute format('create or replace trigger %I after insert or update or delete on %s
     for each row execute function %I()', trigger_name(f, 'row'), table_of(f), 'changed_' || f.name);
-  perform arm_truncate(f, part) from unnest(array(select tree(f))) part;
+  perform arm_truncate(f, part, 'truncate') from unnest(array(select tree(f))) part;
   execute format('alter table %s %s trigger %I',
     table_of(f), case when f.paused then 'disable' else 'enable always' end, trigger_name(f, 'row'));
 end $$;

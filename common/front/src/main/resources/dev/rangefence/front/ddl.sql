@@ -18,14 +18,6 @@ begin
   end if;
 end $$;
 
--- With the schema go the event triggers. Anybody may call it, since it does nothing while it guards anything.
-create function uninstall() returns void language plpgsql security definer set search_path from current
-set client_min_messages = warning as $$
-begin
-  if to_regnamespace('rangefence_front') is not null then raise 'rangefence_front is still in use'; end if;
-  drop schema rangefence_guard cascade;
-end $$;
-
 -- A restore without privileges lets anybody put our functions on a table of its own.
 create function refuse_if_foreign(made oid) returns void language plpgsql as $$
 begin
@@ -37,17 +29,16 @@ begin
   end if;
 end $$;
 
--- A partition inherits the row trigger, but not the one for TRUNCATE.
+-- A partition inherits the row trigger, but not the one for TRUNCATE. That gets the partition's id in its
+-- name, since a dump that attaches the partition goes on to make the trigger that it had.
 create function arm_new_partition(part oid) returns void language plpgsql as $$
 declare
   f fronted;
 begin
   for f in select * from fronted loop
-    if exists (select from pg_trigger
-          where tgrelid = part and tgname = trigger_name(f, 'row') and tgfoid = trigger_function(f))
-        and not exists (select from pg_trigger where tgrelid = part and tgname = trigger_name(f, 'truncate')) then
+    if (select bool_and(tgparentid <> 0) from pg_trigger where tgrelid = part and tgfoid = trigger_function(f)) then
       begin
-        perform arm_truncate(f, part);
+        perform arm_truncate(f, part, part::text);
       exception when others then
         raise warning 'sql/% is read from the database until "rangefence front resume %": %',
           f.name, f.name, sqlerrm;
@@ -66,17 +57,76 @@ begin
       where c.oid = part and (c.xmax <> 0 or n.xmax <> 0) offset 0) replaced);
 end $$;
 
+-- Whether this relation, its parent or a descendant may have one of our triggers. If not, no generation
+-- keeps it, and the lock of the caller's DDL lets it get none.
+create function may_be_armed(relation oid) returns boolean language plpgsql as $$
+declare
+  kin oid[] := array(select tree(relation) union all select inhparent from pg_inherits where inhrelid = relation);
+begin
+  if current_setting('transaction_isolation') = 'read committed' then
+    return exists (select from pg_trigger where tgrelid = any (kin) and starts_with(tgname, 'rangefence_'));
+  end if;
+  -- An old snapshot hides newer triggers. But a table's first trigger replaces its row.
+  return exists (select from unnest(kin) part
+    where (select bool_and(relpersistence = 't' or not relhastriggers and xmax = 0)
+      from pg_class where oid = part) is not true);
+end $$;
+
+-- Suspends, and says so, if DDL on these relations has changed the shape. Null stands for any relation.
+--
 -- It compares the shape with the one that the generation was opened on, which no snapshot hides. So a
 -- transaction whose snapshot is too old to show a fronted table finds a difference too. While none is
 -- open there is nothing to compare with, and suspending costs little.
+create function suspend_if_changed(relations oid[]) returns boolean language plpgsql
+set jit = off set lock_timeout = 0 set exit_on_error = off set quote_all_identifiers = off
+set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+begin
+  -- DDL that is harmless to this generation's tables may not be to those of the next, so none may open.
+  -- Whoever drops our schemas takes this lock first, so nothing goes from under the rest.
+  begin
+    lock table rangefence_front.open_ddl in row exclusive mode;
+    if relations is not null and not exists (select from unnest(relations) r where may_be_armed(r)) then
+      raise sqlstate 'RF999';
+    end if;
+  exception
+    when sqlstate 'RF999' then return false;
+    when invalid_schema_name then
+      -- It has waited for uninstall(), which comes after the last lease.
+      if to_regnamespace('rangefence_guard') is null then return false; end if;
+      raise;
+  end;
+  if state() > 0 and shape() = opened('shape') and not snapshot_may_hide_ddl() then return false; end if;
+  perform suspend();
+  return true;
+end $$;
+
+-- Only this event tells what a command has dropped. With a table go its triggers.
+create function after_drop() returns event_trigger language plpgsql security definer
+set search_path from current set jit = off as $$
+begin
+  -- A restore of a dump from 0.4.0 drops the other two event triggers, and then our functions.
+  if to_regnamespace('rangefence_front') is null or current_setting('transaction_isolation') = 'read committed'
+      and not exists (select from pg_event_trigger where evtfoid = to_regproc('rangefence_guard.after_ddl')) then
+    return;
+  elsif exists (select from pg_event_trigger_dropped_objects()
+      where address_names[1] in ('rangefence_front', 'rangefence_guard')
+        or object_type = 'trigger' and starts_with(address_names[3], 'rangefence_')) then
+    perform suspend_if_changed(null);
+  elsif exists (select from pg_event_trigger_dropped_objects() where objsubid <> 0) then
+    perform suspend_if_changed(array(select objid from pg_event_trigger_dropped_objects() where objsubid <> 0));
+  end if;
+end $$;
+
 create function after_ddl() returns event_trigger language plpgsql security definer
 set search_path from current set jit = off set lock_timeout = 0 set exit_on_error = off
 set quote_all_identifiers = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+declare
+  relations oid[];
 begin
   if to_regnamespace('rangefence_front') is null and starts_with(tg_tag, 'DROP') then
     -- The state is gone, so no lease is given. "front remove" has outwaited the others already.
     if current_setting('rangefence_front.suspended', true) is distinct from 'on' then
-      perform pg_sleep(0.05) from generate_series(1, 46);
+      perform nap() from generate_series(1, naps());
     end if;
     perform uninstall();
     return;
@@ -85,31 +135,19 @@ begin
   if (select bool_and(schema_name is not distinct from 'pg_temp') from pg_event_trigger_ddl_commands()) then
     return;
   end if;
-  -- DDL that is harmless to this generation's tables may not be to those of the next, so none may open.
-  begin
-    lock table rangefence_front.open_ddl in row exclusive mode;
-  exception when invalid_schema_name then
-    -- It has waited for uninstall(), which comes after the last lease.
-    if to_regnamespace('rangefence_guard') is null then return; end if;
-    raise;
-  end;
-  if state() > 0 and shape() = opened('shape') and not snapshot_may_hide_ddl() then return; end if;
-  perform suspend();
+  -- A change to a schema, an extension or a table's type reaches tables that the command does not name.
+  if not exists (select from pg_event_trigger_ddl_commands()
+      where schema_name in ('rangefence_front', 'rangefence_guard')
+        or starts_with(command_tag, 'ALTER') and object_type ~ '^(schema|extension|composite type)') then
+    relations := array(
+      select objid from pg_event_trigger_ddl_commands() where classid = 'pg_class'::regclass
+      union
+      select (select tgrelid from pg_trigger where oid = objid limit 1) from pg_event_trigger_ddl_commands()
+        where classid = 'pg_trigger'::regclass);
+  end if;
+  if not suspend_if_changed(relations) then return; end if;
   perform arm_new_partition(part) from pg_event_trigger_ddl_commands(), tree(objid) part
     where command_tag in ('CREATE TABLE', 'ALTER TABLE') and classid = 'pg_class'::regclass
       and exists (select from pg_trigger where tgrelid = part and starts_with(tgname, 'rangefence_')
         group by tgfoid having count(*) = 1);
 end $$;
-
--- For replicated(). PostgreSQL hides it from plain roles, which can all see the primary's own position.
--- An archiver such as pg_receivewal replays nothing, and is no standby.
-create function standbys_position() returns bigint language sql security definer set search_path from current
-  return (select case when bool_or(state is null) is not true then
-      coalesce(min(flush_lsn - '0/0') filter (where state = 'streaming' and replay_lsn is not null),
-        9223372036854775807) end
-    from pg_stat_get_wal_senders()
-    where not exists (select from pg_replication_slots where active_pid = pid and slot_type = 'logical'));
-
-select shut_others_out();
-grant usage on schema rangefence_guard to public;
-grant execute on function uninstall, standbys_position to public;

@@ -18,7 +18,16 @@ create function opening() returns text language sql volatile
 create function opened(field text) returns bigint language sql volatile
   return (opening()::json ->> field)::bigint;
 
--- Above 0, writers ask the relay. Up to 46 below closed(), it counts the naps that a closing has left.
+-- As jsonb it has no line break, so the body is only a comment.
+create function ddl_to_record(opening jsonb) returns text language sql stable
+  return format('create or replace function rangefence_front.last_opening() returns pg_catalog.void
+    language sql as %L', format('--%s--', opening));
+
+-- A step of the wall clock shortens only one nap. This many outlast a lease.
+create function nap() returns void language plpgsql as $$ begin perform pg_sleep(0.05); end $$;
+create function naps() returns int language sql immutable return 46;
+
+-- Above 0, writers ask the relay. Up to naps() below closed(), it counts the naps that a closing has left.
 -- Any other value starts a closing, as does one that was restored from before the last opening.
 create function state() returns bigint language sql volatile
   return coalesce(pg_sequence_last_value('rangefence_front.state'), 0);
@@ -28,19 +37,19 @@ create function closed() returns bigint language sql volatile
 -- Ends the generation, and returns true once every lease from before the call has run out.
 -- With spare_open, it returns false at once if it finds a generation open.
 --
--- It waits in naps, so that a step of the wall clock shortens only one. The state counts them, so those
--- of a caller that is cancelled are not lost. It sends no message, so no client can stall it under the lock.
-create function close_generation(spare_open boolean default false) returns boolean
+-- The state counts the naps, so those of a caller that is cancelled are not lost. It sends no message,
+-- so no client can stall it under the lock. A default would make 0.4.0's calls ambiguous after a restore.
+create function close_generation(spare_open boolean) returns boolean
 language plpgsql set lock_timeout = 0 set exit_on_error = off set client_min_messages = error as $$
 declare
-  naps constant int := 46;
+  naps constant int := naps();
   first_opening text;
   closed bigint;
   found_state bigint;
   seen bigint;
 begin
   for nap in 0 .. naps loop
-    if nap > 0 then perform pg_sleep(0.05); end if;
+    if nap > 0 then perform nap(); end if;
     begin
       lock table rangefence_front.state_lock in share update exclusive mode; -- It refreshes the catalog too.
       first_opening := coalesce(first_opening, opening());
@@ -71,5 +80,5 @@ end $$;
 create function suspend() returns void language plpgsql set lock_timeout = 0 as $$
 begin
   lock table rangefence_front.open_ddl in row exclusive mode;
-  perform close_generation();
+  perform close_generation(spare_open => false);
 end $$;

@@ -16,10 +16,7 @@ create function generation(state bigint) returns bigint language sql stable
 create function replicated() returns bigint language plpgsql as $$
 begin
   if not exists (select from pg_stat_get_wal_senders()) then return 9223372036854775807; end if;
-  -- Without the event triggers, a schema of that name could be anybody's.
-  if has_event_triggers() and has_schema_privilege(to_regnamespace('rangefence_guard'), 'usage') then
-    return rangefence_guard.standbys_position();
-  end if;
+  if may_call_guard() then return rangefence_guard.standbys_position(); end if;
   return null;
 end $$;
 
@@ -45,12 +42,30 @@ begin
     'the relay is about to open a generation');
 end $$;
 
+-- The generation on which a lease may be given now, or null.
+create function leasable(only_looks boolean) returns sealed_opening language plpgsql set lock_timeout = '500ms' as $$
+declare
+  sealed sealed_opening;
+begin
+  lock table lease_lock in share update exclusive mode;
+  sealed := (select o from sealed_opening o limit 1);
+  if sealed.tripwire <> pg_relation_filenode('tripwire') then
+    if state() = sealed.state then perform setval('state', 0); end if;
+    sealed := null;
+  elsif sealed.state is not null and not only_looks then
+    perform stamp_lease();
+  end if;
+  raise sqlstate 'RF999';
+exception when sqlstate 'RF999' or lock_not_available then
+  return sealed;
+end $$;
+
 -- One row. The caller counts the lease from before it asked. A null cluster only looks.
 create function lease(cluster bigint, out generation bigint, out names text[], out problems text[])
 language plpgsql set search_path from current as $$
 declare
   -- First: whatever changes after this closes it, and outwaits the lease.
-  sealed sealed_opening := (select o from sealed_opening o limit 1);
+  sealed sealed_opening := leasable(only_looks => cluster is null);
   trouble text := trouble(sealed, cluster);
   found_shape bigint;
 begin

@@ -112,10 +112,10 @@ declare
 begin
   -- A bulk job with slow rounds gives up sooner, since it holds its rows' locks all the while.
   while acknowledged is null and waited < 5 and clock_timestamp() < deadline loop
-    if state() <= 0 and close_generation(spare_open => true) then return false; end if;
+    if state() <= 0 and outwait_leases(spare_open => true) then return false; end if;
     acknowledged := ask(replace(substr(list, 2), ',', '00'), deadline);
   end loop;
   if acknowledged then return true; end if;
-  perform close_generation();
+  perform outwait_leases(spare_open => false);
   return false;
 end $$;

@@ -64,14 +64,21 @@ begin
 exception when sqlstate 'RF999' or lock_not_available then null;
 end $$;
 
--- The user's own event triggers see this DDL, and may count on the usual search path.
-create function record_opening(opening json) returns void language plpgsql set search_path from current as $$
+-- The user's own event triggers see this DDL, and may count on the usual search path. If they freeze the
+-- schema, the guard keeps the record.
+create function record_opening(opening jsonb) returns void language plpgsql set search_path from current as $$
 declare
-  ddl text := format('create or replace function rangefence_front.last_opening() returns pg_catalog.void
-    language sql as %L', format('--%s--', opening));
+  ddl text := ddl_to_record(opening);
 begin
   set local search_path to default;
   execute ddl;
+exception when others then
+  begin
+    insert into rangefence_front.next_opening values (opening);
+    return;
+  exception when insufficient_privilege then null; -- The first error says more.
+  end;
+  raise;
 end $$;
 
 -- The state's lock is held until the commit, so whoever has it next finds the state with its record.
@@ -90,8 +97,10 @@ begin
   set local synchronous_commit = local; -- No lease is given on an opening that a crash could undo.
   begin
     delete from opened_here;
-    insert into opened_here values (seal('state', 1 + random_bits()), cluster, found_shape);
-    perform record_opening(json_build_object('id', random_bits(), 'cluster', cluster, 'shape', found_shape, 'kept', kept));
+    insert into opened_here values (seal('state', 1 + random_bits()), cluster, found_shape,
+      pg_relation_filenode('tripwire'));
+    perform stamp_lease();
+    perform record_opening(jsonb_build_object('id', random_bits(), 'cluster', cluster, 'shape', found_shape, 'kept', kept));
   exception when others then
     -- Nobody has seen the row in opened_here, so no lease was given. But a rollback leaves a sequence as it is.
     perform setval('state', closed);
@@ -108,7 +117,7 @@ begin
   if why_not is null then perform setval('heartbeat', extract(epoch from clock_timestamp())::bigint); end if;
   if secret() is null then perform draw_secret(); end if;
   if is_open_for(cluster) then return; end if;
-  perform close_generation();
+  perform close_generation(spare_open => false);
   update relay set trouble = why_not where trouble is distinct from why_not;
   if why_not is null and secret() is not null and guard_problem() is null then
     perform open_generation(cluster);

@@ -11,8 +11,11 @@ declare
   changes_hands boolean;
   dumpers text;
   keeper name;
-  object text;
+  event text;
+  found_format int;
+  has_old_table boolean;
 begin
+%s
 set local search_path = pg_catalog, pg_temp;
 set local client_min_messages = warning;
 set local exit_on_error = off;
@@ -26,24 +29,22 @@ if current_setting('server_version_num')::int < 150000 then
   raise 'fronting needs PostgreSQL 15 or later';
 elsif current_setting('server_encoding') <> 'UTF8' then
   raise 'fronting needs a database whose encoding is UTF8';
--- The fronting role has both schemas if it has restored a dump itself.
+-- The fronting role has both schemas if it has restored a dump itself. An event trigger's owner was a superuser.
 elsif guardian is not null and (guardian, former) is distinct from (fronting, fronting)
+      and guardian not in (select pg_get_userbyid(evtowner) from pg_event_trigger where evtname = 'rangefence_after_ddl')
     or former <> fronting and to_regnamespace('rangefence_guard') is null then
   raise 'a schema of Rangefence belongs to a lesser role: drop rangefence_guard and rangefence_front, with CASCADE';
 end if;
 
 changes_hands := exists (select from pg_namespace
   where nspname = 'rangefence_front' and pg_get_userbyid(nspowner) <> fronting);
-drop event trigger if exists rangefence_before_ddl, rangefence_after_ddl;
+drop event trigger if exists rangefence_before_ddl, rangefence_after_drop, rangefence_after_ddl;
 
-case (%s)
-when 2 then
-  if to_regclass('rangefence_front.command_lock') is not null then
-    lock table rangefence_front.command_lock in share update exclusive mode;
-  end if;
-  definitions := array(select substr(prosrc, 3)::json from pg_proc
-    where pronamespace = 'rangefence_front'::regnamespace and starts_with(proname, 'definition_'));
-when 1 then
+found_format := (%s);
+has_old_table := exists (select from pg_class where oid = to_regclass('rangefence_guard.fronted') and relkind = 'r');
+if found_format < 0 then
+  raise 'the schema rangefence_front was not made by this release or an earlier one';
+elsif has_old_table then
   -- With any other type, or a policy, reading the table could run its owner's code.
   lock table rangefence_guard.fronted in share mode;
   set local row_security = off;
@@ -52,26 +53,13 @@ when 1 then
     raise 'the table rangefence_guard.fronted has been altered';
   end if;
   definitions := array(select to_json(f.*) from only rangefence_guard.fronted f);
-when 0 then null;
 else
-  raise 'the schema rangefence_front was not made by this release or an earlier one';
-end case;
-
--- Each parent first, as queries do: the order of DROP deadlocks with them. And it lets go well within the
--- usual deadlock_timeout, so that no writer of two tables is chosen to fail.
-select string_agg(c.oid::regclass::text, ', ' order by d ->> 'name') into tables
-  from unnest(definitions) d join pg_class c on c.relkind in ('r', 'p')
-    and c.oid = to_regclass(format('%%I.%%I', d ->> 'schema_name', d ->> 'table_name'));
-for attempt in 1 .. 25 loop
-  begin
-    set local lock_timeout = '200ms';
-    if tables is not null then execute 'lock table ' || tables; end if;
-    exit;
-  exception when lock_not_available then
-    if attempt = 25 then raise; end if;
-  end;
-end loop;
-set local lock_timeout = '5s';
+  if to_regclass('rangefence_front.command_lock') is not null then
+    lock table rangefence_front.command_lock in share update exclusive mode;
+  end if;
+  definitions := array(select substr(prosrc, 3)::json from pg_proc
+    where pronamespace = to_regnamespace('rangefence_front') and starts_with(proname, 'definition_'));
+end if;
 
 -- The roles that were granted all that a dump reads.
 with dumped as (select c.oid, relowner, relacl from pg_class c join pg_namespace n on n.oid = relnamespace
@@ -79,7 +67,28 @@ with dumped as (select c.oid, relowner, relacl from pg_class c join pg_namespace
 select string_agg(grantee::regrole::text, ', ') into dumpers
   from (select grantee from dumped, aclexplode(relacl) where privilege_type = 'SELECT' and grantee not in (0, relowner)
     group by grantee having count(distinct oid) = (select count(*) from dumped)) granted;
-drop schema if exists rangefence_front, rangefence_guard cascade;
+
+-- Each parent first, as queries do: the order of DROP deadlocks with them. And it lets go well within the
+-- usual deadlock_timeout, so that no writer of two tables, and no DDL, is chosen to fail.
+select string_agg(c.oid::regclass::text, ', ' order by d ->> 'name') into tables
+  from unnest(definitions) d join pg_class c on c.relkind in ('r', 'p')
+    and c.oid = to_regclass(format('%%I.%%I', d ->> 'schema_name', d ->> 'table_name'));
+for attempt in 1 .. 25 loop
+  begin
+    set local lock_timeout = '200ms';
+    if tables is not null then execute 'lock table ' || tables; end if;
+    -- The event triggers take these before they use any other object of ours.
+    if to_regclass('rangefence_front.open_ddl') is not null then lock table rangefence_front.open_ddl; end if;
+    if has_old_table then lock table rangefence_guard.fronted; end if;
+    if found_format = 1 then perform pg_advisory_xact_lock(1380339200, 2); end if;
+    set local lock_timeout = '400ms'; -- The relay holds its locks while it sleeps.
+    drop schema if exists rangefence_front, rangefence_guard cascade;
+    exit;
+  exception when lock_not_available then
+    if attempt = 25 then raise; end if;
+  end;
+end loop;
+set local lock_timeout = '5s';
 
 execute format('create schema rangefence_front authorization %%I', fronting);
 perform set_config('role', fronting, true);
@@ -96,20 +105,15 @@ perform set_config('role', admin, true);
 create schema rangefence_guard;
 execute $schema$
 %s$schema$;
-
--- All DDL would fail once the guard's owner was no superuser. So the one that initdb made gets it.
-keeper := (select case when rolsuper then pg_get_userbyid(10) else rolname end from pg_roles where rolname = current_user);
-for object in select 'schema rangefence_guard' union all
-    select o.type || ' ' || o.identity from pg_depend, pg_identify_object(classid, objid, 0) o
-      where refclassid = 'pg_namespace'::regclass and refobjid = to_regnamespace('rangefence_guard') loop
-  execute format('alter %%s owner to %%I', object, keeper);
-end loop;
+keeper := (select pg_get_userbyid(nspowner) from pg_namespace where nspname = 'rangefence_guard');
+execute format('alter materialized view rangefence_guard.on_restore owner to %%I', keeper);
 
 create event trigger rangefence_before_ddl on ddl_command_start execute function rangefence_guard.before_ddl();
+create event trigger rangefence_after_drop on sql_drop execute function rangefence_guard.after_drop();
 create event trigger rangefence_after_ddl on ddl_command_end execute function rangefence_guard.after_ddl();
-alter event trigger rangefence_before_ddl enable always;
-alter event trigger rangefence_after_ddl enable always;
-execute format('alter event trigger rangefence_before_ddl owner to %%1$I;
-  alter event trigger rangefence_after_ddl owner to %%1$I', keeper);
+foreach event in array '{before_ddl,after_drop,after_ddl}'::text[] loop
+  execute format('alter event trigger %%1$I enable always; alter event trigger %%1$I owner to %%2$I',
+    'rangefence_' || event, keeper);
+end loop;
 set local search_path to default;
 end $setup$;

@@ -11,11 +11,16 @@ create sequence state minvalue -9223372036854775808;
 create sequence secret;
 
 -- The last generation that was opened. A crash or a promotion, which may lose commits, empties it.
-create unlogged table opened_here(state bigint, cluster bigint, shape bigint);
+create unlogged table opened_here(state bigint, cluster bigint, shape bigint, tripwire oid);
+
+-- A generation ends when this index gets another file. Even a read-only transaction can rebuild it.
+create unlogged table no_rows(id int);
+create index tripwire on no_rows(id);
 
 -- Makes the sequences by which writers and the relay signal to each other:
 --
 --   heartbeat    the second at which the relay last found that drops work
+--   last_lease   instance() plus the machine's uptime at the last lease
 --   next_round   the relay's process id above the gate of its next round
 --   called       1 if somebody waits for that round
 --   asleep       the round before which the relay sleeps, or 0
@@ -25,7 +30,7 @@ declare
   signal text;
   dumpers text;
 begin
-  foreach signal in array '{heartbeat,next_round,called,asleep}'::text[]
+  foreach signal in array '{heartbeat,last_lease,next_round,called,asleep}'::text[]
       || array(select 'receipt_' || generate_series(0, 63)) loop
     dumpers := (select string_agg(grantee::regrole::text, ', ') from pg_class, aclexplode(relacl)
       where oid = to_regclass('rangefence_front.' || signal) and privilege_type = 'SELECT' and grantee <> 0);
@@ -54,6 +59,7 @@ end $$;
 
 -- One session at a time holds each of these, in SHARE UPDATE EXCLUSIVE mode.
 create view state_lock as select;
+create view lease_lock as select;
 create view seat_lock as select;
 create view bell_lock as select;
 create view command_lock as select;
@@ -65,7 +71,7 @@ create view some_keys as select;
 
 -- A value is sealed if nextval gave it. That raises log_cnt, which setval, and so every restore, zeroes.
 -- So does a replay of the log.
--- Only the relay seals, since nextval changes what an application's lastval() returns.
+-- Only cache servers seal, since nextval changes what an application's lastval() returns.
 create function seal(target regclass, value bigint) returns bigint language plpgsql as $$
 begin
   perform setval(target, value, false);
@@ -84,5 +90,8 @@ do $$ begin
   end if;
 end $$;
 
--- generations.sql reads its text, and relay.sql replaces it.
+-- generations.sql reads and replaces its text.
 create function last_opening() returns void language sql as '--{}--';
+
+-- The guard records an opening that is inserted here. Unlike a call, a trigger needs no grant.
+create view next_opening as select null::text opening;

@@ -48,10 +48,11 @@ create function is_plain(type oid) returns boolean language sql stable
       numrange,daterange,tsrange,tstzrange}'::regtype[]::oid[]));
 
 create function has_event_triggers() returns boolean language sql stable
-  return 2 = (select count(*)
+  return 3 = (select count(*)
     from pg_event_trigger join pg_proc p on p.oid = evtfoid join pg_namespace n on n.oid = pronamespace
     where evtenabled = 'A' and evttags is null and nspname = 'rangefence_guard'
-      and (evtevent, proname) in (('ddl_command_start', 'before_ddl'), ('ddl_command_end', 'after_ddl')));
+      and (evtevent, proname) in
+        (('ddl_command_start', 'before_ddl'), ('sql_drop', 'after_drop'), ('ddl_command_end', 'after_ddl')));
 
 -- Why DDL could go unseen, or null.
 create function guard_problem() returns text language sql stable
@@ -78,16 +79,22 @@ begin atomic
   select unnest(parts)
   except
   select tgrelid from pg_trigger where tgrelid = any (parts) and tgfoid = (select trigger_function(f))
-    and (tgname, tgtype) in ((trigger_name(f, 'row'), 29), (trigger_name(f, 'truncate'), 34))
-    and tgenabled = 'A' and tgqual is null and cardinality(tgattr) = 0
-    group by tgrelid having count(*) = 2;
+    and (tgtype = 34 or tgtype = 29 and tgname = trigger_name(f, 'row'))
+    and starts_with(tgname, 'rangefence_') and tgenabled = 'A' and tgqual is null and cardinality(tgattr) = 0
+    group by tgrelid having min(tgtype) <> max(tgtype);
 end;
 
-create function arm_truncate(f fronted, part regclass) returns void language plpgsql as $$
+-- A part that has such a trigger keeps its name.
+create function arm_truncate(f fronted, part regclass, kind text) returns void language plpgsql as $$
+declare
+  called name := coalesce(
+    (select min(tgname::text) from pg_trigger where tgrelid = part and tgfoid = trigger_function(f) and tgtype = 34
+      and starts_with(tgname, 'rangefence_')),
+    trigger_name(f, kind));
 begin
   execute format('create or replace trigger %I before truncate on %s execute function rangefence_front.%I()',
-    trigger_name(f, 'truncate'), part, 'changed_' || f.name);
-  execute format('alter table only %s enable always trigger %I', part, trigger_name(f, 'truncate'));
+    called, part, 'changed_' || f.name);
+  execute format('alter table only %s enable always trigger %I', part, called);
 end $$;
 
 -- Why the table cannot be fronted as it is, or null.

@@ -103,7 +103,9 @@ begin
   list := coalesce(new.list, current_setting('rangefence_front.list', true), '');
   if new.list is null then done := set_config('rangefence_front.list', '', true); end if;
   if list = '' then
-    perform suspend(); -- RESET ALL has taken the keys.
+    -- RESET ALL has taken the keys.
+    lock table all_keys in row exclusive mode;
+    perform outwait_leases(spare_open => false);
   elsif waited >= 0 then
     has_all := intend(list);
     done := set_config('rangefence_front.waited', case

@@ -170,7 +170,6 @@ final class AdministrationTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("a read-only transaction cannot set the sequence that ends the generation")
   void aReadOnlyCommitMayBeTheFirstAfterTheClusterHasDied() throws Exception {
     rewrite("patience", "01:00:00", "0");
     owner.run("begin; delete from grants; set transaction read only; commit");
@@ -205,8 +204,21 @@ final class AdministrationTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("only a session that waits can count the time in which the leases run out")
   void theFirstCommitAfterAnIdleOutageTakesUnderASecond() throws Exception {
+    superuser.run(Schemas.guardFor("owner")); // With the machine's own uptime.
+    sit(CLUSTER);
+    reopen();
+    rewrite("patience", "00:00:10", "01:00:00");
+    commitAfterAnIdleOutage();
+  }
+
+  @Test
+  @ExpectedToFail("only a session that waits can then count the time in which the leases run out")
+  void soItDoesWhereTheUptimeCannotBeRead() throws Exception {
+    commitAfterAnIdleOutage();
+  }
+
+  private void commitAfterAnIdleOutage() throws SQLException {
     cancelEachCommitAfterTwentyNaps();
     owner.run("select pg_sleep(2.5)");
     owner.run(REVOKE);

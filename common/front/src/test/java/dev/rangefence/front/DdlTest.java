@@ -8,6 +8,7 @@ import dev.rangefence.core.Key;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,11 @@ final class DdlTest extends Stage {
           alter table grants enable row level security                       | row security
           create table child() inherits (grants)                             | inherits
           alter table grants rename to old; create table grants(like old)    | missing or disabled
+          create table p(like grants) partition by list (securable); alter table p attach partition grants default | is a partition
+          alter schema public rename to aside                                | no table
+          drop schema public cascade                                         | no table
+          alter trigger rangefence_row_acl on grants rename to mine          | missing or disabled
+          drop function rangefence_front.changed_acl cascade                 | missing or disabled
           drop table grants                                                  | no table
           """)
   void ddlThatCouldChangeAValueCommitsWhileNoLeaseRuns(String ddl, String problem)
@@ -52,6 +58,24 @@ final class DdlTest extends Stage {
     } else {
       assertThat(standing().problems().get("acl")).contains(problem);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          create collation c from "C"; alter table grants alter privilege type text collate c | drop collation c cascade
+          create type t as (securable int, grantee text, privilege text, note text); alter table grants of t | alter type t drop attribute privilege cascade
+          create type t as (securable int, grantee text, privilege text, note text); alter table grants of t | alter type t rename attribute privilege to p cascade
+          create type t as (securable int, grantee text, privilege text, note text); alter table grants of t | alter type t alter attribute privilege type char(9) cascade
+          """)
+  void soDoesDdlThatDoesNotNameTheTable(String before, String ddl) throws Exception {
+    owner.run(before);
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+    owner.run("begin; " + ddl);
+    assertThat(standing().generation()).isZero();
   }
 
   @Test
@@ -91,9 +115,10 @@ final class DdlTest extends Stage {
         .containsExactly("acl/5");
   }
 
-  @Test
-  void aSnapshotFromBeforeTheTableWasFrontedHidesNoDdl() throws Exception {
-    owner.run("create table late(id int)");
+  @ParameterizedTest
+  @CsvSource({"id int", "id int primary key references late"})
+  void aSnapshotFromBeforeTheTableWasFrontedHidesNoDdl(String column) throws Exception {
+    owner.run("create table late(" + column + ")");
     owner.run("begin isolation level repeatable read; select 1");
     admin.add("late", "late", List.of("id"), List.of());
     reopen();
@@ -131,16 +156,31 @@ final class DdlTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("the event trigger and DROP SCHEMA lock our objects in opposite orders")
   void otherDdlDoesNotDeadlockWithSetup() throws Exception {
-    rewrite("after_ddl", "if state()", "perform pg_advisory_xact_lock_shared(9); if state()");
+    Session setup = login("rangefence");
+    runOtherDdlBeside(() -> begin(setup, Schemas.guardFor("owner")));
+  }
+
+  @Test
+  void otherDdlDoesNotDeadlockWithTheLastRemove() throws Exception {
+    runOtherDdlBeside(() -> CompletableFuture.runAsync(() -> admin.remove("acl")));
+  }
+
+  private void runOtherDdlBeside(Supplier<CompletableFuture<Void>> command) throws SQLException {
+    rewrite(
+        "suspend_if_changed",
+        "if relations",
+        "perform pg_advisory_xact_lock_shared(9) where pg_backend_pid() = %s; if relations"
+            .formatted(owner.text("select pg_backend_pid()").orElseThrow()));
     superuser.run("select pg_advisory_lock(9)");
-    CompletableFuture<Void> ddl = begin(owner, "create table other()");
+    // Any change to a schema makes the event trigger go on to the state.
+    CompletableFuture<Void> ddl =
+        begin(owner, "alter schema public owner to owner; create table other()");
     await("exists (select from pg_locks where not granted)");
-    CompletableFuture<Void> setup = begin(login("rangefence"), Schemas.guardFor("owner"));
+    CompletableFuture<Void> ours = command.get();
     await("exists (select from pg_locks where not granted and locktype = 'relation')");
     superuser.run("select pg_advisory_unlock(9)");
-    CompletableFuture.allOf(ddl, setup).join();
+    CompletableFuture.allOf(ddl, ours).join();
     assertThat(owner.text("select to_regclass('other')")).isPresent();
   }
 
@@ -253,6 +293,17 @@ final class DdlTest extends Stage {
     superuser.run("set event_triggers = off; set role owner"); // As each session then finds it.
     assertThat(FrontedDatabase.standing(superuser, CLUSTER).problems().get("acl"))
         .contains("event_triggers");
+  }
+
+  @Test
+  @ExpectedToFail("none of our code runs in that session, and a hit asks the database nothing")
+  void ddlWithEventTriggersOffOutwaitsTheLeases() throws Exception {
+    assumeThat(owner.text("select current_setting('event_triggers', true)")).isPresent();
+    assertThat(standing().kept()).containsExactly("acl");
+    superuser.run("alter database " + databaseName + " set event_triggers = off");
+    login("owner").run("alter table grants alter privilege type text using 'none'");
+    assertThat(owner.text("select rangefence_front.state() = rangefence_front.closed()"))
+        .contains("t");
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A role that may only read gains nothing from our objects, even if it may call them all (F13). */
@@ -60,14 +62,17 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  void onlyTriggersAndTwoFunctionsWithNoArgumentsRunAsTheirOwner() throws Exception {
+  void onlyTriggersAndThreeFunctionsWithNoArgumentsRunAsTheirOwner() throws Exception {
+    superuser.run(Schemas.guardFor("owner"));
     assertThat(
             owner.text(
                 """
                 select string_agg(proname, ' ' order by proname) from pg_proc
                 where prosecdef and pronamespace::regnamespace::text ~ 'rangefence'
                 """))
-        .contains("after_ddl before_ddl changed_acl flush standbys_position uninstall");
+        .contains(
+            "after_ddl after_drop before_ddl changed_acl flush record_opening standbys_position"
+                + " uninstall uptime");
     assertThatThrownBy(() -> analyst.run("select rangefence_guard.uninstall()"))
         .hasMessageContaining("still");
   }
@@ -85,8 +90,10 @@ final class OtherUsersTest extends Stage {
         List.of(
             "alter table parts detach partition one concurrently",
             "set search_path = rangefence_guard; select suspend()",
-            "set search_path = rangefence_front; select close_generation()",
+            "set search_path = rangefence_front; select close_generation(false)",
             "select rangefence_front.sit('me')",
+            "insert into rangefence_front.next_opening values ('{}')",
+            "set search_path = rangefence_front; select trip()",
             "select rangefence_front.pause('acl')",
             "select setval('rangefence_front.receipt_0', 1)",
             "begin; lock rangefence_front.all_keys in share mode")) {
@@ -202,7 +209,6 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("no generation opens while any transaction with DDL is open")
   void itCannotKeepTablesOutOfMemory() throws Exception {
     analyst.run("begin; drop table if exists nothing");
     owner.run("truncate grants");
@@ -211,12 +217,58 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("the event trigger sees the tables through the transaction's snapshot")
   void itsDdlUnderASnapshotFromBeforeAMigrationEndsNoGeneration() throws Exception {
     analyst.run("begin isolation level repeatable read; select 1");
     owner.run("alter table grants alter privilege type varchar");
     reopen();
     analyst.run("drop table if exists nothing; commit");
     assertThat(standing().generation()).isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "create temp table t(id serial primary key, note text); drop table t",
+        """
+        create temp table t(id int);
+        create trigger t before update on t for each row execute function suppress_redundant_updates_trigger();
+        drop trigger t on t
+        """,
+        "alter table if exists nothing add id int",
+        "alter default privileges grant select on tables to writer",
+        "grant select on own.old to writer",
+        "create table own.t(id int); create index on own.t(id); alter table own.t add note text",
+        "drop table own.old"
+      })
+  void noneOfItsDdlKeepsTablesOutOrEndsAGeneration(String ddl) throws Exception {
+    superuser.run("create schema own authorization analyst");
+    analyst.run("create table own.old()");
+    analyst.run("begin isolation level repeatable read; savepoint s;" + ddl);
+    owner.run("alter table grants alter privilege type varchar");
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+    analyst.run("rollback to s;" + ddl + "; commit");
+    assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  @Test
+  @ExpectedToFail("PostgreSQL locks a relation before it checks the right to use it")
+  void aLockThatItTakesOnPurposeKeepsNoKeyOutOfMemory() throws Exception {
+    analyst.run(
+        """
+        begin;
+        do $$ begin perform nextval('rangefence_front.all_keys'); exception when others then null; end $$
+        """);
+    assertThat(fill("acl/1").generation()).isNotZero();
+  }
+
+  @Test
+  @ExpectedToFail("a schema is altered with no lock, so a table in it could be fronted meanwhile")
+  void aChangeToItsOwnSchemaKeepsNoTableOutOfMemory() throws Exception {
+    superuser.run("create schema own authorization analyst");
+    analyst.run("begin; alter schema own owner to analyst");
+    owner.run("truncate grants");
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
   }
 }

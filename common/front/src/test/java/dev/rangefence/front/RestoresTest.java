@@ -1,8 +1,11 @@
 package dev.rangefence.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -11,6 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that a dump restores makes an old entry a hit, or lets a commit pass unseen (F12). */
 final class RestoresTest extends Stage {
+  /** The first step towards running code in the session of each superuser who runs DDL. */
+  private static final String TAKE_OVER =
+      "alter function rangefence_guard.after_ddl security invoker";
+
   /** What a dump of the data would do to the sequences of this name, and to nothing else. */
   private String dumpOf(String sequences) throws Exception {
     return Files.readAllLines(folder.resolve("primary").resolve(dump("--data-only"))).stream()
@@ -115,6 +122,57 @@ final class RestoresTest extends Stage {
     owner.run(REVOKE);
     setUp();
     assertThatItServes();
+  }
+
+  @Test
+  void aSuperuserWhoRestoredWithoutOwnersKeepsNoPowerOnceDemoted() throws Exception {
+    Session demoted = restoreAndDemote("--no-owner");
+    assertThatThrownBy(() -> demoted.run(TAKE_OVER)).hasMessageContaining("must be owner");
+  }
+
+  @Test
+  void norDoesOneWhoRestoredOnlyTheSchema() throws Exception {
+    Session demoted = restoreAndDemote("--no-owner", "--schema-only");
+    assertThatThrownBy(() -> demoted.run(TAKE_OVER)).hasMessageContaining("must be owner");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--no-acl", "--schema-only"})
+  void setupTakesOverWhatADemotedSuperuserHasRestored(String option) throws Exception {
+    restoreAndDemote("--no-owner", option);
+    superuser.run("alter table grants owner to owner");
+    setUp();
+    assertThatItServes();
+  }
+
+  private Session restoreAndDemote(String... options) throws SQLException {
+    String role = "dba_" + databaseName;
+    String file = dump(options);
+    startAfresh();
+    superuser.run("create role " + role + " login superuser");
+    server.runClient("psql", "-U", role, "-v", "ON_ERROR_STOP=1", "-f", file, databaseName);
+    superuser.run("alter role " + role + " nosuperuser");
+    return login(role);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"grants", "part*", "part_1"})
+  void aDumpOfSomeTablesLoadsWithoutAnError(String tables) throws Exception {
+    owner.run(
+        """
+        create table parts(id int) partition by list (id);
+        create table part_1 partition of parts for values in (1)
+        """);
+    admin.add("parts", "parts", List.of("id"), List.of());
+    owner.run("create table part_2 partition of parts default; insert into parts values (1)");
+    String file = dump("--clean", "-t", tables);
+    load(file);
+    load(file);
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl", "parts");
+    assertThat(write(owner, REVOKE + "; delete from parts")).containsExactly("acl/1", "parts/1");
+    owner.run("truncate part_1");
+    assertThat(standing().generation()).isZero();
   }
 
   private void assertThatItServes() throws Exception {

@@ -94,10 +94,18 @@ abstract class Stage implements FrontedStore.Owners {
   final void setUp() throws SQLException {
     superuser.run(Schemas.guardFor("owner"));
     rewrite(
-        "close_generation",
+        "nap",
         "pg_sleep(0.05)",
         "pg_advisory_lock_shared(%d), pg_advisory_unlock_shared(%<d)".formatted(CLOSING_LOCK));
     rewrite("patience", "00:00:10", "01:00:00");
+    setUptime(0);
+  }
+
+  /** Holds the machine's uptime, in hundredths of a second. 0 says that it cannot be read. */
+  final void setUptime(int uptime) throws SQLException {
+    superuser.run(
+        "create or replace function rangefence_guard.uptime() returns bigint language sql return "
+            + uptime);
   }
 
   void addAcl() {

@@ -105,7 +105,24 @@ final class UpgradeTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("the event trigger of 0.4.0 is already running, and its objects go")
+  void otherDdlMayWaitForASetupThatIsInNoTransaction() throws Exception {
+    owner.run("create table earlier()"); // The session then has plans with the old objects.
+    superuser.run("select pg_advisory_lock(9)");
+    CompletableFuture<Void> setup =
+        begin(
+            login("rangefence"),
+            Schemas.guardFor("owner").replace("pg_sleep(0.05)", "pg_advisory_xact_lock_shared(9)"));
+    await("exists (select from pg_locks where not granted and objid = 9)");
+    CompletableFuture<Void> ddl = begin(owner, "create table other()");
+    CompletableFuture<Void> drop = begin(login("owner"), "drop table earlier");
+    await("(select count(*) from pg_locks where not granted) = 3");
+    superuser.run("select pg_advisory_unlock(9)");
+    CompletableFuture.allOf(setup, ddl, drop).join();
+    assertThat(owner.text("select to_regclass('other')")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("inside a transaction, setup cannot first change the event trigger of 0.4.0")
   void otherDdlMayWaitForSetup() throws Exception {
     Session setup = login("rangefence");
     setup.run("begin; " + Schemas.guardFor("owner"));
@@ -117,7 +134,6 @@ final class UpgradeTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("the dump drops only the objects that it has, so the two formats are mixed")
   void anOldDumpMayBeRestoredOverTheNewSchemas() throws Exception {
     String file = dump("--clean", "--if-exists");
     superuser.run(Schemas.guardFor("owner"));
@@ -125,6 +141,31 @@ final class UpgradeTest extends Stage {
     server.runClient("psql", "-f", file, databaseName);
     owner.run(REVOKE);
     assertThat(read("acl/1")).contains("none");
-    owner.run("create table other()");
+    owner.run("create table other(); drop table other");
+    assertThat(admin.status().tables())
+        .hasSize(5)
+        .allSatisfy(table -> assertThat(table.problem()).contains("front setup"));
+
+    setUp();
+    sit(CLUSTER);
+    admin.resume("acl");
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl", "parts", "shares");
+  }
+
+  @Test
+  void aSetupThatIsRefusedLeavesTheOldEventTriggerWorking() throws Exception {
+    assertThatThrownBy(() -> superuser.run(Schemas.guardFor("writer")))
+        .hasMessageContaining("does not own");
+    owner.run(
+        """
+        do $$ begin
+          execute 'drop table ' || (select string_agg(inhrelid::regclass::text, ',') from pg_inherits);
+        end $$;
+        create table rest partition of parts default
+        """);
+    assertThat(owner.text("select generation from rangefence_front.lease(77)")).contains("0");
+    assertThat(owner.text("select count(*) from pg_trigger where tgrelid = 'rest'::regclass"))
+        .contains("2");
   }
 }

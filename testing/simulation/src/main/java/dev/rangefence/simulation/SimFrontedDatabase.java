@@ -7,6 +7,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.FrontedStore;
 import dev.rangefence.store.FrontedStore.Owners;
+import dev.rangefence.store.FrontedStore.Standing;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -45,6 +46,9 @@ final class SimFrontedDatabase {
   /** The server that gets no lease just now. */
   private String cutOff = "";
 
+  private boolean allCutOff;
+  private long lastLeaseNanos;
+
   /** The server that can read nothing. */
   private String severed = "";
 
@@ -77,6 +81,10 @@ final class SimFrontedDatabase {
   void sever(String server) {
     cutOff = server;
     severed = server;
+  }
+
+  void cutOffAll(boolean cut) {
+    allCutOff = cut;
   }
 
   void cutOff(String server) {
@@ -156,10 +164,23 @@ final class SimFrontedDatabase {
         asks ? patience : Duration.ZERO,
         () -> {
           if (!told.isDone()) {
+            boolean lapsed = leasesHaveLapsed();
             closeGeneration().thenRun(() -> told.complete(false));
+            if (lapsed) {
+              told.complete(false);
+            }
           }
         });
     return told;
+  }
+
+  private boolean leasesHaveLapsed() {
+    return world.nowNanos() - lastLeaseNanos >= CLOSING.toNanos();
+  }
+
+  private Standing grantLease() {
+    lastLeaseNanos = world.nowNanos();
+    return new Standing(generation, Set.of(FrontedLoad.NAME), Map.of());
   }
 
   private void commit(Map<Key, Bytes> changes, Collection<Key> held) {
@@ -209,9 +230,9 @@ final class SimFrontedDatabase {
     return new FrontedStore() {
       @Override
       public CompletableFuture<Standing> lease(ClusterId cluster) {
-        return process.name().equals(cutOff)
+        return allCutOff || process.name().equals(cutOff)
             ? unreachable()
-            : answer(() -> new Standing(generation, Set.of(FrontedLoad.NAME), Map.of()));
+            : answer(SimFrontedDatabase.this::grantLease);
       }
 
       @Override

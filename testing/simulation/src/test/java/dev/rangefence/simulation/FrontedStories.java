@@ -41,8 +41,8 @@ public final class FrontedStories {
   }
 
   /**
-   * Names a key that was read stale, or gives null. The story is "moves", "rounds", "restore" or
-   * "loss".
+   * Names a key that was read stale, or gives null. The story is "moves", "rounds", "restore",
+   * "silence" or "loss".
    */
   public static @Nullable String failureOf(String story, long seed) throws IOException {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
@@ -64,6 +64,9 @@ public final class FrontedStories {
       return loseACommit(client);
     }
     String stale = staleKey(client);
+    if (story.equals("silence")) {
+      return writeAfterSilences(client);
+    }
     for (int scene = 1; scene <= SCENES && stale == null; scene++) {
       switch (story) {
         case "moves" -> writeDuringAMove(scene);
@@ -75,6 +78,22 @@ public final class FrontedStories {
         client.getAsync(KEYS.getLast()); // So that a new generation has it before its writer comes.
       }
       stale = staleKey(client);
+    }
+    return stale;
+  }
+
+  /** The last lease is old in the first scene, and still runs in the second. */
+  private @Nullable String writeAfterSilences(RangefenceClient client) {
+    String stale = null;
+    for (int scene = 1; scene <= 2 && stale == null; scene++) {
+      database.cutOffAll(true);
+      world.runFor(Duration.ofMillis(scene == 1 ? 2700 : 100));
+      database.write(rows(KEYS, scene), Duration.ZERO);
+      world.runFor(Duration.ofMillis(10));
+      stale = staleKey(client);
+      database.cutOffAll(false);
+      world.runFor(Duration.ofSeconds(4));
+      stale = stale == null ? staleKey(client) : stale;
     }
     return stale;
   }

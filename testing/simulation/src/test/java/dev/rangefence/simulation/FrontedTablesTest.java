@@ -86,6 +86,13 @@ class FrontedTablesTest {
   }
 
   @Test
+  void aWriterTakesARunningLeaseForLapsed() throws IOException {
+    assertCaughtBy(
+        "silence",
+        new Mutant("simulation.SimFrontedDatabase", "leasesHaveLapsed", Mutant::returnTrue));
+  }
+
+  @Test
   void aValueIsKeptThatTheStandbyLacks() throws IOException {
     assertCaughtBy("loss", new Mutant("cache.keys.Unreplicated", "admit", Mutant::returnTrue));
   }

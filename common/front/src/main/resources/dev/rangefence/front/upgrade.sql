@@ -1,0 +1,26 @@
+-- The event trigger of 0.4.0 fails its caller's DDL if its objects go while it runs. So a commit of its own
+-- first has it wait for a lock, and then look whether they are still there.
+set local search_path = pg_catalog, pg_temp;
+set local exit_on_error = off;
+declare
+  old_trigger oid := (select evtfoid from pg_event_trigger where evtname = 'rangefence_after_ddl');
+  body text := (select prosrc from pg_proc where oid = old_trigger);
+  in_a_transaction text;
+  here text;
+begin
+  if strpos(body, 'opened_on') > 0 and strpos(body, 'lock table') = 0 then
+    -- No COMMIT succeeds under a handler, but its error tells whether one could without.
+    begin execute 'do $$ begin commit; end $$'; exception when others then in_a_transaction := sqlerrm; end;
+    begin commit; exception when others then here := sqlerrm; end;
+    if here <> in_a_transaction then
+      -- Even to compile a variable of the table's type, a session would wait for that table.
+      execute replace(pg_get_functiondef(old_trigger), body, $$
+        begin
+          lock table rangefence_guard.fronted in access share mode;
+          if to_regclass('rangefence_guard.opened_on') is null then perform suspend(); return; end if;
+        $$ || replace(replace(replace(body, 'f fronted;', 'f record;'),
+          'select * from fronted', 'select whole, name from fronted whole'), '(f', '(f.whole') || '; end');
+      commit;
+    end if;
+  end if;
+end;

@@ -1,0 +1,98 @@
+package dev.rangefence.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A writer with no receipt commits only once no lease runs, and its generation never returns. */
+final class UnansweredWritersTest extends Stage {
+  private static final String READ_ONLY =
+      "begin; " + REVOKE + "; set transaction read only; commit";
+  private static final String KEYS_LOST =
+      "begin; " + REVOKE + "; reset all; set transaction read only; commit";
+
+  private long generation;
+
+  @BeforeEach
+  void leaseAndFallSilent() throws SQLException {
+    rewrite("patience", "01:00:00", "0");
+    setUptime(10_000);
+    generation = standing().generation();
+    assertThat(generation).isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {REVOKE, READ_ONLY, KEYS_LOST})
+  void itWaitsWhileTheLastLeaseMayRun(String sql) throws Exception {
+    setUptime(20_000);
+    assertThat(standing().generation()).isEqualTo(generation);
+    setUptime(20_229);
+    assertThatItWaits(sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {REVOKE, READ_ONLY, KEYS_LOST})
+  void itDoesNotWaitOnceThatHasRunOut(String sql) throws Exception {
+    setUptime(10_230);
+    admin.status(); // It takes no lease.
+    holdClosings();
+    CompletableFuture<Void> commit = commitOrWait(sql);
+    assertThat(read("acl/1")).contains("none");
+    releaseClosings();
+    commit.join();
+    assertThatTheGenerationHasEnded();
+  }
+
+  @Test
+  void aRestoredTimeOfTheLastLeaseProvesNothing() throws Exception {
+    String dumped = owner.text("select last_value from rangefence_front.last_lease").orElseThrow();
+    setUptime(20_000);
+    assertThat(standing().generation()).isEqualTo(generation);
+    owner.run("select setval('rangefence_front.last_lease', ?::bigint)", dumped);
+    assertThatItWaits(REVOKE);
+  }
+
+  @Test
+  void aLeaseWithNoTimeIsOutwaited() throws Exception {
+    setUptime(0);
+    assertThat(standing().generation()).isEqualTo(generation);
+    setUptime(20_000);
+    assertThatItWaits(REVOKE);
+  }
+
+  @Test
+  void aReadOnlyCommitThatIsAnsweredEndsNoGeneration() throws Exception {
+    rewrite("patience", "00:00:00", "01:00:00");
+    assertThat(write(owner, READ_ONLY)).containsExactly("acl/1");
+    assertThat(standing().generation()).isEqualTo(generation);
+  }
+
+  private CompletableFuture<Void> commitOrWait(String sql) throws SQLException {
+    CompletableFuture<Void> commit = begin(login("writer"), sql);
+    while (!commit.isDone() && owner.text("select 1 from pg_locks where not granted").isEmpty()) {
+      owner.run("select pg_sleep(0.005)");
+    }
+    return commit;
+  }
+
+  private void assertThatItWaits(String sql) throws SQLException {
+    holdClosings();
+    CompletableFuture<Void> commit = commitOrWait(sql);
+    assertThat(commit).isNotDone();
+    assertThat(standing().generation()).isZero();
+    releaseClosings();
+    commit.join();
+    assertThatTheGenerationHasEnded();
+  }
+
+  private void assertThatTheGenerationHasEnded() throws SQLException {
+    assertThat(standing().generation()).isZero();
+    reopen();
+    assertThat(standing().generation()).isNotIn(0L, generation);
+  }
+}
