@@ -20,9 +20,7 @@ We thought of timing a ping instead, or of waiting for a second slow refusal. An
 
 A large write no longer gets through a link of under 10 KB a second.
 
-An independent test of the fix found a worse price, which is open. Once a link that was fast takes 900 ms each way, every small write on it is refused.
-We kept the fix, since the old bug undid a revocation and this one is a certain refusal. Two slow refusals in a row would not prove a slow link either, as an owner may hold a write for seconds. The client needs a recent measure of the link itself.
-`aSmallWriteGetsThroughALinkThatHasBecomeSlow` shows it, and is expected to fail.
+An independent test of the fix found a worse price, which is [now mended](a-slowed-link-refuses-every-write.md): a link that had become slow got no small write through.
 
 ## Test
 

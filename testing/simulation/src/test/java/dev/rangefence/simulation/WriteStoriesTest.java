@@ -25,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -142,6 +144,10 @@ class WriteStoriesTest extends WriteStory {
   @Test
   void norDoesOneWithNoConditionOnceItsDeadlineHasPassed() {
     stalledGrant("app", ofSeconds(60));
+    assertGrantExpiresWithItsClient();
+  }
+
+  private void assertGrantExpiresWithItsClient() {
     killTheApp();
     world.runFor(ofMillis(1500));
 
@@ -149,21 +155,21 @@ class WriteStoriesTest extends WriteStory {
     assertGrantArrivesInVain();
   }
 
-  @Test
-  void norIfItsFirstAttemptTookLongToBeRefused() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5})
+  void norIfItsFirstAttemptTookLongToBeRefused(int stalls) {
     stalledGrant("app", ofSeconds(60));
-    world.runFor(ofMillis(1900));
-    world.wires().releaseTraps();
-    world.runUntil(() -> count(OWNER, Count.REFUSED_WRITES) == 1, ofSeconds(1));
-    boolean[] sentAgain = {false};
-    world.wires().holdAt("app", OWNER, message -> sentAgain[0] |= message instanceof Request.Write);
-    world.runUntil(() -> sentAgain[0], ofSeconds(1));
-    killTheApp();
-    world.runFor(ofMillis(1500));
-
-    revoke(other);
-    assertGrantArrivesInVain();
-    assertThat(count(OWNER, Count.REFUSED_WRITES)).isEqualTo(2);
+    for (int stall = 1; stall <= stalls; stall++) {
+      int refusals = stall;
+      world.runFor(ofMillis(1900));
+      world.wires().releaseTraps();
+      world.runUntil(() -> count(OWNER, Count.REFUSED_WRITES) == refusals, ofSeconds(1));
+      boolean[] sent = {false};
+      world.wires().holdAt("app", OWNER, message -> sent[0] |= message instanceof Request.Write);
+      world.runUntil(() -> sent[0], ofSeconds(1));
+    }
+    assertGrantExpiresWithItsClient();
+    assertThat(count(OWNER, Count.REFUSED_WRITES)).isEqualTo(stalls + 1);
   }
 
   @Test
@@ -179,21 +185,39 @@ class WriteStoriesTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail("its deadline allows only for the link's fastest reply")
   void aSmallWriteGetsThroughALinkThatHasBecomeSlow() {
-    CompletableFuture<WriteOutcome> grant = stalledGrant("app", ofSeconds(10));
-    while (!grant.isDone()) {
-      world.runFor(ofMillis(1800));
-      long refused = count(OWNER, Count.REFUSED_WRITES);
-      world.wires().releaseTraps();
-      world.runUntil(
-          () -> grant.isDone() || count(OWNER, Count.REFUSED_WRITES) > refused, ofSeconds(10));
-      boolean[] sent = {false};
-      world.wires().holdAt("app", OWNER, message -> sent[0] |= message instanceof Request.Write);
-      world.runUntil(() -> grant.isDone() || sent[0], ofSeconds(10));
-    }
+    assertThat(writeOverASlowLink()).isInstanceOf(Committed.class);
+    long refused = count(OWNER, Count.REFUSED_WRITES);
 
-    assertThat(grant.join()).isInstanceOf(Committed.class);
+    assertThat(writeOverASlowLink()).isInstanceOf(Committed.class);
+    assertThat(count(OWNER, Count.REFUSED_WRITES)).isPositive().isEqualTo(refused);
+  }
+
+  @Test
+  void onceThatLinkIsFastAgainAKilledClientsGrantExpiresInTime() {
+    assertThat(writeOverASlowLink()).isInstanceOf(Committed.class);
+    world.await(app.putAsync(ACL, Bytes.utf8("viewer")));
+
+    stalledGrant("app", ofSeconds(60));
+    assertGrantExpiresWithItsClient();
+  }
+
+  /** The two directions stand still in turn, so that a round trip takes 1.8 s. */
+  private WriteOutcome writeOverASlowLink() {
+    CompletableFuture<WriteOutcome> write =
+        app.write(ACL, Bytes.utf8("viewer"), Condition.always(), ofSeconds(10));
+    while (!write.isDone()) {
+      world.wires().hold("app", "cache-*");
+      world.runFor(ofMillis(10));
+      if (!write.isDone()) {
+        world.runFor(ofMillis(1780));
+        world.wires().hold("cache-*", "app");
+        world.wires().release("app", "cache-*");
+        world.runFor(ofMillis(50));
+      }
+      world.wires().heal();
+    }
+    return write.join();
   }
 
   private void killTheApp() {

@@ -61,6 +61,7 @@ public final class Connection implements Receiver<CacheMessage> {
   private final Link<CacheMessage> link;
   private final ReadWindow window = new ReadWindow();
   private final ReadSpacing spacing;
+  private final RoundTrip roundTrip;
   private final Transits transits = new Transits();
   private final ServerClock serverClock = new ServerClock(this::ping);
   private final Queue<Call> waiting = new ArrayDeque<>();
@@ -101,6 +102,7 @@ public final class Connection implements Receiver<CacheMessage> {
     this.leases = new ReadLeases(loop, this::keepLeases);
     this.spacing = new ReadSpacing(loop, this::onWritable);
     this.writes = new WriteLine(loop, this::onWritable);
+    this.roundTrip = new RoundTrip(clock.nanos());
     this.link = dialer.dial(address, this);
   }
 
@@ -219,6 +221,11 @@ public final class Connection implements Receiver<CacheMessage> {
     return serverClock;
   }
 
+  /** What the link itself has lately taken, there and back. A pause of the server is no part. */
+  public long roundTripNanos() {
+    return roundTrip.nanos();
+  }
+
   public WriteLine writes() {
     return writes;
   }
@@ -286,6 +293,7 @@ public final class Connection implements Receiver<CacheMessage> {
   @Override
   public void onOpen() {
     state = State.OPEN;
+    roundTrip.opened(clock.nanos());
     number = listener.numberOpening();
     if (problem != null) {
       window.startSlowly();
@@ -421,6 +429,7 @@ public final class Connection implements Receiver<CacheMessage> {
     call.repliedNanos = nowNanos;
     call.repliedMillis = clock.wallMillis();
     window.replyTook(nowNanos - call.sentNanos);
+    roundTrip.replied(call.sentNanos, nowNanos);
     call.fastestNanos = window.fastestReplyNanos();
     if (reply instanceof Reply.Answers answers) {
       call.trace = answers.trace();

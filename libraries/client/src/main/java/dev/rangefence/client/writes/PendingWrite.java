@@ -323,7 +323,7 @@ public final class PendingWrite<T> extends Operation<T> {
         return true;
       }
       long leftNanos = deadlineNanos - nowNanos;
-      long travelNanos = Math.min(leftNanos, Math.max(0, connection.window().fastestReplyNanos()));
+      long travelNanos = Math.min(leftNanos, connection.roundTripNanos());
       long storageNanos = Math.min((leftNanos - travelNanos) / 4, MAX_STORAGE_NANOS);
       liveUntilNanos += Math.min(leftNanos - storageNanos, travelNanos + attemptNanos);
       context.closing.noteLiveUntil(liveUntilNanos);
