@@ -16,16 +16,11 @@ Charging each page's unpacked size on arrival was the other design. By reasoning
 
 ## Cost
 
-A listing with values now needs room in `readMemoryBytes` for its keys too, and is `TOO_LARGE` otherwise. A reply's keys count about 70 bytes more each while it is built.
+In the Java client, a listing with values now needs room in `readMemoryBytes` for its keys too, and is `TOO_LARGE` otherwise. A reply's keys count about 70 bytes more each while it is built.
 A listing that needs both its keys and its digest is unpacked twice.
 
 ## Tests
 
 `HeapTest` measures what the gateway allocates and keeps. `WideReadsTest` has the client's part.
 
-## What is left
-
-The bug is still open. After these fixes, an independent test ended a gateway of 1.5 GB within 10 s, with 200 connections and 8,000 keys under a prefix of 4 KB. Each of three forms did it: `RF.READ` with eight `VALUES` clauses, `RF.READ GET hot VALUES p`, and eight `RF.WATCH`.
-
-- `Transaction.watch` unpacks a page before it asks for memory. A gateway with a limit of 1 MiB allocates 4.4 MB for a watch that it then refuses. `HeapTest.aWatchedPrefixThatDoesNotFitIsRefusedBeforeItIsUnpacked` shows that, and is expected to fail. It passes with `RF.READ LIST` in place of `RF.WATCH`. It measures allocation, so it does not prove that this is what fills the heap. An accepted watch keeps its page unpacked, but is charged for it.
-- By reading, and with no test yet: `SnapshotRun.page` checks a page's keys only against its own run, and `addValues` unpacks them before the client's total is asked. The keys of failed reads stay in the links' calls.
+These fixes were not enough: [listings under long prefixes](long-prefixes-fill-the-gateways-heap.md) still ended a gateway.

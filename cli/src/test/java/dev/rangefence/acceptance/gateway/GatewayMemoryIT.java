@@ -22,22 +22,23 @@ import redis.clients.jedis.exceptions.JedisDataException;
 
 /** A gateway with a small heap, whose clients ask for twenty times as much and read none of it. */
 class GatewayMemoryIT {
+  static final ClusterSpec SMALL_HEAP =
+      ClusterSpec.defaults()
+          .withPlainWrites("*")
+          .withCount(Role.CONTROLLER, 1)
+          .withCount(Role.STORAGE, 1)
+          .withCount(Role.CACHE, 1)
+          .withSetting(Role.GATEWAY, "threads", 2)
+          .withJvmOptions(Role.GATEWAY, "-Xmx384m");
+
   private static final int PATIENCE_MILLIS = 30_000;
 
   @Test
   void anotherClientStillReadsTheLargestValue() throws Exception {
-    ClusterSpec spec =
-        ClusterSpec.defaults()
-            .withPlainWrites("*")
-            .withCount(Role.CONTROLLER, 1)
-            .withCount(Role.STORAGE, 1)
-            .withCount(Role.CACHE, 1)
-            .withSetting(Role.GATEWAY, "threads", 2)
-            .withJvmOptions(Role.GATEWAY, "-Xmx384m");
     byte[] large = new byte[16 << 20];
     new Random(1).nextBytes(large);
     List<Socket> stalled = new ArrayList<>();
-    try (LocalCluster cluster = LocalCluster.temporary(spec);
+    try (LocalCluster cluster = LocalCluster.temporary(SMALL_HEAP);
         RangefenceClient client = cluster.newClient()) {
       client.put(Key.of("large"), Bytes.wrap(large));
       Address gateway = cluster.node("gateway-1").address();

@@ -58,6 +58,7 @@ final class RoutingClient implements RangefenceClient {
   private final CopyTable copies;
   private final List<CopyTable> sharing;
   final OpenOperations operations;
+  final SnapshotMemory snapshotMemory;
   private final Retries retries;
   private final Router router;
   private final Detours detours;
@@ -104,6 +105,7 @@ final class RoutingClient implements RangefenceClient {
     this.copies =
         new CopyTable(settings.copies(), new Room(settings.heap(), settings.copyMemoryBytes()));
     this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
+    this.snapshotMemory = new SnapshotMemory(settings.maxGatheredBytes());
     this.retries = new Retries(loop);
     this.router =
         new Router(
@@ -192,7 +194,7 @@ final class RoutingClient implements RangefenceClient {
       spareLookups = null;
     }
     lookups.prepare(newKeys, router.map());
-    query.tryLocally(newKeys, lookups, maxGatheredBytes(), nowNanos, nowMillis);
+    query.tryLocally(newKeys, lookups, settings.maxGatheredBytes(), nowNanos, nowMillis);
     if (onLoop) {
       spareLookups = lookups;
     }
@@ -267,10 +269,6 @@ final class RoutingClient implements RangefenceClient {
         ? snapshotAsync(view -> view.listAsync(cursor), timeout)
         : read(
             List.of(cursor.name()), null, set -> new Listing(cursor, set.keep(0), null), timeout);
-  }
-
-  long maxGatheredBytes() {
-    return settings.maxGatheredBytes();
   }
 
   @Override

@@ -48,6 +48,7 @@ final class SnapshotRun implements Snapshot {
   private final RoutingClient client;
   private final Reads reads;
   private final PauseRequests pauses;
+  private final SnapshotMemory.Share memory;
   private final long deadlineNanos;
   private final boolean fromOutside;
   private final ReadSet set;
@@ -57,6 +58,7 @@ final class SnapshotRun implements Snapshot {
 
   private volatile boolean contradicted;
   private volatile int provenSlots;
+  private volatile long provenBytes;
 
   // Guarded by this.
   private final Map<Key, Integer> slots = new LinkedHashMap<>(USUAL_KEYS);
@@ -79,12 +81,14 @@ final class SnapshotRun implements Snapshot {
       RoutingClient client,
       Reads reads,
       PauseRequests pauses,
+      SnapshotMemory.Share memory,
       long deadlineNanos,
       boolean fromOutside,
       List<Key> likely) {
     this.client = client;
     this.reads = reads;
     this.pauses = pauses;
+    this.memory = memory;
     this.deadlineNanos = deadlineNanos;
     this.fromOutside = fromOutside;
     this.set = newSet(NO_KEYS);
@@ -147,15 +151,14 @@ final class SnapshotRun implements Snapshot {
     Listing page = new Listing(cursor, set.keep(slot), null);
     if (cursor.bringsValues()) {
       set.alsoHold(page.keyBytes());
-      requireRoomFor(set.heldBytes());
+      provenBytes = set.heldBytes();
+      requireRoom();
     }
     return page;
   }
 
-  private void requireRoomFor(long bytes) {
-    if (bytes > client.maxGatheredBytes()) {
-      throw Failure.tooManyBytes(client.maxGatheredBytes()).toReadException();
-    }
+  private void requireRoom() {
+    memory.growTo(provenBytes + bytesAhead.get());
   }
 
   private CompletableFuture<List<Listing>> addValues(List<Listing> pages) {
@@ -240,7 +243,8 @@ final class SnapshotRun implements Snapshot {
   }
 
   private ReadSet keepAhead(ReadSet own) {
-    requireRoomFor(bytesAhead.addAndGet(own.heldBytes()));
+    bytesAhead.addAndGet(own.heldBytes());
+    requireRoom();
     own.keepAll();
     return own;
   }
@@ -258,6 +262,7 @@ final class SnapshotRun implements Snapshot {
    * own read has failed.
    */
   private <R> CompletableFuture<R> proveWaiting(Supplier<R> show) {
+    requireRoom();
     List<Ahead> group;
     synchronized (this) {
       int began = waiting.get(0).provenSlots;
@@ -282,6 +287,7 @@ final class SnapshotRun implements Snapshot {
   private void adopt(Ahead ahead) {
     set.add(ahead.keys.toArray(NO_KEYS));
     set.adopt(ahead.answers.join());
+    bytesAhead.addAndGet(-ahead.answers.join().heldBytes());
   }
 
   private <R> Query<R> query(ReadSet of, Function<ReadSet, R> result) {
@@ -302,6 +308,7 @@ final class SnapshotRun implements Snapshot {
     }
     set.keepAll();
     provenSlots = set.size();
+    provenBytes = set.heldBytes();
     List<E> answers = new ArrayList<>(named.length);
     for (int slot : named) {
       set.markShown(slot);

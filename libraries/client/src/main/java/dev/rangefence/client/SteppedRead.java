@@ -32,6 +32,7 @@ final class SteppedRead<T extends @Nullable Object> {
 
   private final CompletableFuture<T> outcome;
   private final PauseRequests pauses;
+  private final SnapshotMemory.Share memory;
   private final boolean fromOutside;
   private int runs;
 
@@ -39,10 +40,16 @@ final class SteppedRead<T extends @Nullable Object> {
     this.client = client;
     this.reads = reads;
     this.fromOutside = !reads.loop().inLoop();
+    this.memory = client.snapshotMemory.newShare();
     this.backstop =
         new Operation<>(deadlineNanos + GRACE_NANOS, 1) {
           @Override
           public void start() {}
+
+          @Override
+          protected void onLeave(boolean answered) {
+            memory.release();
+          }
         };
     this.outcome = backstop.future.completedBy(reads.loop());
     this.deadlineNanos = deadlineNanos;
@@ -66,6 +73,7 @@ final class SteppedRead<T extends @Nullable Object> {
         }
       }
     } finally {
+      memory.release();
       outcome.completeExceptionally(new Ended()); // Ends the pauses.
     }
   }
@@ -82,7 +90,10 @@ final class SteppedRead<T extends @Nullable Object> {
         .whenComplete((result, failure) -> {
           if (!run.end() && !outcome.isDone()) {
             runAgain(reader, run);
-          } else if (failure == null) {
+            return;
+          }
+          memory.release();
+          if (failure == null) {
             finish(result);
           } else {
             outcome.completeExceptionally(Causes.unwrap(failure));
@@ -104,6 +115,7 @@ final class SteppedRead<T extends @Nullable Object> {
     try {
       runAsync(reader, after(spoiled));
     } catch (ReadException late) {
+      memory.release();
       outcome.completeExceptionally(late);
     }
   }
@@ -120,7 +132,7 @@ final class SteppedRead<T extends @Nullable Object> {
     if (PauseRequests.areDue(++runs, reads.clock().nanos() - startNanos)) {
       pauses.turnOn();
     }
-    return new SnapshotRun(client, reads, pauses, deadlineNanos, fromOutside, likely);
+    return new SnapshotRun(client, reads, pauses, memory, deadlineNanos, fromOutside, likely);
   }
 
   /** It has no stack trace, which would cost more than a snapshot of a few hits. */

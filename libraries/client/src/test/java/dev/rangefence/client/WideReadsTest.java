@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.Causes;
+import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +29,13 @@ final class WideReadsTest {
   }
 
   private void assertTooLarge(CompletableFuture<?> read) {
+    assertFails(read, Reason.TOO_LARGE);
+  }
+
+  private void assertFails(CompletableFuture<?> read, Reason why) {
     Throwable failure = world.await(read.handle((none, thrown) -> thrown));
     assertThat(failure).isNotNull();
-    assertThat(((ReadException) Causes.unwrap(failure)).reason()).isEqualTo(Reason.TOO_LARGE);
+    assertThat(((ReadException) Causes.unwrap(failure)).reason()).isEqualTo(why);
   }
 
   @Test
@@ -52,6 +60,68 @@ final class WideReadsTest {
 
     assertThat(world.await(client.listAsync(cursor)).values()).hasSize(100);
     assertTooLarge(client.snapshotAsync(view -> view.listAllAsync(Collections.nCopies(3, cursor))));
+  }
+
+  @Test
+  void theKeysOfAllSnapshotsCountTogetherUntilEachEnds() {
+    RangefenceClient client = cluster.client(it -> it.readMemoryBytes(600_000));
+    String prefix = "{t}" + "p".repeat(4000);
+    fill(prefix, 100, "v");
+    ListCursor cursor = ListCursor.of(Prefix.of(prefix)).withValues();
+    CompletableFuture<?> endless =
+        client.snapshotAsync(
+            view -> view.listAsync(cursor).thenCompose(page -> new CompletableFuture<>()));
+    world.runFor(ofMillis(100));
+
+    assertFails(client.listAsync(cursor), Reason.OVERLOADED);
+
+    assertFails(endless, Reason.TIMEOUT);
+    assertThat(
+            world
+                .await(client.listAsync(cursor).thenCompose(first -> client.listAsync(cursor)))
+                .values())
+        .hasSize(100);
+  }
+
+  @Test
+  void soDoTheValuesThatStepsHaveReadAheadOfTheirTurns() {
+    RangefenceClient client = cluster.client(it -> it.copies(Copies.NONE).readMemoryBytes(15_000));
+    Key large = fill("large", 1, "v".repeat(10_000)).get(0);
+    List<CompletableFuture<?>> ahead = new ArrayList<>();
+    for (int snapshot = 0; snapshot < 2; snapshot++) {
+      CompletableFuture<?> unused =
+          client.snapshotAsync(view -> {
+            CompletableFuture<?> first = view.getAsync(Key.of("first"));
+            ahead.add(view.getAsync(large));
+            return first.thenCompose(found -> new CompletableFuture<>());
+          });
+      world.runFor(ofMillis(100));
+    }
+
+    assertThat(ahead.get(0)).isCompleted();
+    assertFails(ahead.get(1), Reason.OVERLOADED);
+  }
+
+  @Test
+  void aRequestKeepsNothingOfTheReadsThatItHasEnded() {
+    RangefenceClient client = cluster.client(it -> it);
+    fill("{t}", 3, "v");
+    List<WeakReference<Listing>> earlier = new ArrayList<>();
+    List<CompletableFuture<Long>> kept = new ArrayList<>();
+    for (int caller = 0; caller < 8; caller++) {
+      kept.add(
+          client
+              .listAsync(ListCursor.of(Prefix.of("{t}")))
+              .thenApply(page -> {
+                ManagementFactory.getMemoryMXBean().gc();
+                long alive = earlier.stream().filter(other -> !other.refersTo(null)).count();
+                earlier.add(new WeakReference<>(page));
+                return alive;
+              }));
+    }
+
+    assertThat(kept.stream().map(world::await)).containsOnly(0L);
+    assertThat(cluster.heard(Request.ReadWithPages.class)).hasSize(1);
   }
 
   @Test

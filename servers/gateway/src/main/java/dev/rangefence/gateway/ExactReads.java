@@ -8,7 +8,9 @@ import dev.rangefence.core.link.Right;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -65,12 +67,27 @@ final class ExactReads {
         StepToken.bytesFor(clauses) + (long) ReadRoom.KEY_OVERHEAD_BYTES * clauses.size())) {
       return CompletableFuture.completedFuture(NO_ROOM);
     }
+    Deque<ReadRoom> ofRuns = new ArrayDeque<>();
     return from.shard()
         .client()
-        .snapshotAsync(view -> ClauseReader.read(view, clauses, from.memory()), timeout)
+        .snapshotAsync(
+            view -> ClauseReader.read(view, clauses, from.memory(), nextRoom(ofRuns, from)),
+            timeout)
         .handle((found, failure) ->
             failure == null ? reply.apply(found, room) : Failures.ofRead(failure))
-        .whenComplete((_, _) -> room.release());
+        .whenComplete((_, _) -> {
+          room.release();
+          ofRuns.forEach(ReadRoom::release);
+        });
+  }
+
+  /** A run begins by reading the keys of the one before it, so that one's room is still in use. */
+  private static ReadRoom nextRoom(Deque<ReadRoom> ofRuns, Conversation from) {
+    if (ofRuns.size() > 1) {
+      ofRuns.removeFirst().release();
+    }
+    ofRuns.addLast(new ReadRoom(from.memory()));
+    return ofRuns.getLast();
   }
 
   private static boolean takeRoom(List<Finding> toShow, ReadRoom room) {

@@ -56,7 +56,7 @@ sealed interface Finding {
     }
   }
 
-  /** It is whole once it has been given the last page. Pages stay packed until the reply. */
+  /** It is whole once it has been given the last page, and the values if it wants them. */
   final class OfPrefix implements Finding {
     private final boolean withValues;
     private final List<Listing> pages = new ArrayList<>();
@@ -70,16 +70,26 @@ sealed interface Finding {
     /** Returns the page to add next, if any. */
     Optional<ListCursor> add(Listing page) {
       pages.add(page);
-      values.addAll(withValues ? page.values() : List.of());
       Optional<ListCursor> next = page.next();
       digest = next.isEmpty() ? page.digest() : "";
       return next;
     }
 
+    boolean wantsValues() {
+      return withValues;
+    }
+
+    /** In the order of the keys. */
+    void addValue(Versioned value) {
+      values.add(value);
+    }
+
+    /** Pages stay packed until the reply, unless their values had to be read. */
     @Override
     public long unpackedBytes() {
-      return pages.stream().mapToLong(ReadRoom::unpackedBytes).sum()
-          + (long) ReadRoom.KEY_OVERHEAD_BYTES * values.size();
+      return withValues
+          ? (long) ReadRoom.KEY_OVERHEAD_BYTES * values.size()
+          : pages.stream().mapToLong(ReadRoom::unpackedBytes).sum();
     }
 
     @Override

@@ -42,7 +42,6 @@ record ReadClause(Kind kind, Key name) {
 
   /** Throws {@link IllegalArgumentException} unless the name is a prefix. */
   ListCursor firstPage() {
-    ListCursor cursor = ListCursor.of(new Prefix(name));
-    return kind == Kind.VALUES ? cursor.withValues() : cursor;
+    return ListCursor.of(new Prefix(name));
   }
 }

@@ -11,6 +11,7 @@ final class ReadRoom {
 
   private final MemoryPool.Account memory;
   private long heldBytes;
+  private boolean released;
 
   ReadRoom(MemoryPool.Account memory) {
     this.memory = memory;
@@ -22,12 +23,14 @@ final class ReadRoom {
   }
 
   boolean tryTake(long bytes) {
-    boolean taken = bytes == 0 || memory.tryTake(bytes);
+    boolean taken = bytes == 0 || (!released && memory.tryTake(bytes));
     heldBytes += taken ? bytes : 0;
     return taken;
   }
 
+  /** A step that outlives its read gets no more. */
   void release() {
+    released = true;
     memory.release(heldBytes);
     heldBytes = 0;
   }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the gateway really takes of the heap, which must not be far more than it has counted. */
 @Isolated
@@ -36,7 +35,12 @@ class HeapTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"RF.READ,' LIST ',''", "RF.STEP 0,' LIST ',''", "MULTI,';RF.LIST ',;EXEC"})
+  @CsvSource({
+    "RF.READ,' LIST ',''",
+    "RF.READ,' VALUES ',''",
+    "RF.STEP 0,' LIST ',''",
+    "MULTI,';RF.LIST ',;EXEC"
+  })
   void listingsThatDoNotFitAreRefusedBeforeTheyAreUnpacked(String first, String each, String last) {
     fill(LONG_PREFIX, 1000, 0);
     assertThat(rig.ask((first + each + LONG_PREFIX + last).split(";", -1))).contains("*1000|");
@@ -51,7 +55,6 @@ class HeapTest {
   }
 
   @Test
-  @ExpectedToFail("RF.WATCH unpacks its page before it asks for memory")
   void aWatchedPrefixThatDoesNotFitIsRefusedBeforeItIsUnpacked() {
     fill(LONG_PREFIX, 1000, 0);
     String watch = "RF.WATCH " + LONG_PREFIX;
@@ -68,6 +71,22 @@ class HeapTest {
     long allocated = threads.getCurrentThreadAllocatedBytes() - before;
     assertThat(reply).startsWith(refusal);
     assertThat(allocated).as("bytes allocated for a refused watch").isLessThan(1 << 20);
+  }
+
+  @Test
+  void listedKeysCountWhileTheirValuesAreRead() {
+    fill(LONG_PREFIX, 1000, 0);
+    String read = "RF.READ VALUES " + LONG_PREFIX;
+    rig.client.holding = true;
+    rig.ask(read);
+    assertThat(rig.finish(0, ZERO)).isEmpty();
+    rig.client.holding = false;
+
+    assertThat(new Rig(rig).ask(read)).startsWith("-UNAVAILABLE the gateway has no memory left");
+    assertThat(rig.client.valuesInSnapshots).isEqualTo(1000);
+
+    assertThat(rig.finish(0, ZERO)).contains("*1000|");
+    assertThat(rig.memory.usedBytes()).isZero();
   }
 
   @Test

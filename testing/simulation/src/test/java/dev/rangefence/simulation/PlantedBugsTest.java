@@ -169,7 +169,7 @@ class PlantedBugsTest {
 
   @Test
   void withAnAnswerGivenToReadsThatBeganAfterItsRequestLeftOneIsStale() {
-    assertCaught("HISTORY", new Mutant("client.reads.Reads$Want", "follows", Mutant::returnFalse));
+    assertCaught("HISTORY", new Mutant("client.reads.Want", "follows", Mutant::returnFalse));
   }
 
   @Test

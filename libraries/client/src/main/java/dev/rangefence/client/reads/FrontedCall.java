@@ -4,7 +4,6 @@ import dev.rangefence.client.Reason;
 import dev.rangefence.client.links.Call;
 import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Failure;
-import dev.rangefence.client.reads.Reads.Want;
 import dev.rangefence.client.routing.Router;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Fronted;
@@ -38,10 +37,7 @@ final class FrontedCall extends Call {
   private FrontedCall(Reads reads, Query<?> query, BitSet slots, Connection connection) {
     this.reads = reads;
     this.query = query;
-    this.wants =
-        slots.stream()
-            .mapToObj(slot -> new Want(query, slot, query.round(), 0, null, 0, false, false, null))
-            .toList();
+    this.wants = slots.stream().mapToObj(slot -> new Want(query, slot, 0, null, 0, false)).toList();
     this.keys = slots.stream().mapToObj(query.set()::key).toList();
     this.connection = connection;
   }

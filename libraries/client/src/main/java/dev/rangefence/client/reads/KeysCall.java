@@ -10,7 +10,6 @@ import dev.rangefence.client.links.Call;
 import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Counters;
 import dev.rangefence.client.operations.Failure;
-import dev.rangefence.client.reads.Reads.Want;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Fronted;
@@ -164,9 +163,7 @@ public final class KeysCall extends Call {
       scratch.fetches.asked(key.hashCode(), seat, wants.size());
     }
     // In this order, a failed allocation cannot leave the two lists out of step.
-    Want want =
-        new Want(
-            query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, false, null);
+    Want want = new Want(query, slot, refusals, held, key.hashCode(), place >= 0);
     wants.ensureCapacity(wants.size() + 1);
     asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
     wants.add(want);
@@ -260,7 +257,7 @@ public final class KeysCall extends Call {
   @Override
   public long largeBytes() {
     // It may stand behind any number of others' large values, in the server's memory for replies.
-    return wants.stream().anyMatch(want -> want.query().awaitsLarge) ? Limits.MAX_VALUE_BYTES : 0;
+    return wants.stream().anyMatch(Want::awaitsLarge) ? Limits.MAX_VALUE_BYTES : 0;
   }
 
   private void stopGrowing() {
@@ -272,6 +269,7 @@ public final class KeysCall extends Call {
   @Override
   public Request send() {
     hasLeft = true;
+    lastQuery = null;
     stopGrowing();
     scratch.expectedKeys = Math.max(wants.size(), scratch.expectedKeys - scratch.expectedKeys / 4);
     reads.secondReads().askedOwner(backup ? 0 : wants.size());
@@ -348,7 +346,7 @@ public final class KeysCall extends Call {
   private void outliveFrame(AnswerBatch answers, int rows) {
     for (int row = 0; row < rows; row++) {
       for (Want want = wants.get(answers.index(row)); want != null; want = want.sharer()) {
-        want.query().outliveFrame(want.slot());
+        want.outliveFrame();
       }
     }
   }
@@ -415,6 +413,9 @@ public final class KeysCall extends Call {
           noteIfFleeting(version);
         }
         each.query().answer(each.slot(), version, best, fromNanos, this, group);
+      }
+      if (each.query().done()) {
+        each.letGo(); // At once, as one frame can end a thousand queries.
       }
     }
   }

@@ -9,7 +9,6 @@ import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.operations.Retries;
 import dev.rangefence.client.routing.Router;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.Refusal;
@@ -39,35 +38,6 @@ public final class Reads {
 
   private static final Failure BACKUPS_FULL =
       new Failure(Reason.OVERLOADED, "its owner is out, and too many reads wait for backups");
-
-  /**
-   * One attempt at one key or page, for one round of a query.
-   *
-   * @param held the value of the copy whose version it offers. With none, it may offer the query's
-   *     own.
-   * @param copied whether the key was found to have a copy when it was asked for
-   * @param follows whether it came after the request had left, so that the answer may be too old
-   * @param sharer an earlier want of the same key in the same request, which asks for it only once
-   */
-  record Want(
-      Query<?> query,
-      int slot,
-      int round,
-      int refusals,
-      @Nullable Payload held,
-      int keyHash,
-      boolean copied,
-      boolean follows,
-      @Nullable Want sharer) {
-    boolean needed() {
-      return query.needs(slot) && query.round() == round;
-    }
-
-    Want sharedWith(Query<?> other, int itsSlot, int itsRefusals, boolean late) {
-      return new Want(
-          other, itsSlot, other.round(), itsRefusals, held, keyHash, copied, late, this);
-    }
-  }
 
   private final Loop loop;
   private final Router router;
@@ -264,28 +234,29 @@ public final class Reads {
   void declined(
       Want want, Connection server, boolean backup, long mapEpoch, Refusal why, String cause) {
     Failure failure = Failure.of(server.address(), why).causedBy(cause);
-    want.query.obstacle = failure;
+    Query<?> query = want.query();
+    query.obstacle = failure;
     switch (why) {
       case WRONG_OWNER -> {
         counters.redirects.increment();
-        router.awaitMapAfter(mapEpoch, () -> route(want.query, want.slot, want.refusals, false));
+        router.awaitMapAfter(mapEpoch, () -> route(query, want.slot(), want.refusals(), false));
       }
-      case OVERLOADED -> holdBack(want.query, want.slot, want.refusals, failure);
+      case OVERLOADED -> holdBack(query, want.slot(), want.refusals(), failure);
       case UNAVAILABLE -> {
         // An owner that is cut off from storage still answers, so it is never found silent.
         // If its range has moved by the next attempt, it may itself be the backup.
-        Key key = want.query.set().key(want.slot);
+        Key key = query.set().key(want.slot());
         retries.backOff(
-            want.refusals,
+            want.refusals(),
             () ->
                 route(
-                    want.query,
-                    want.slot,
-                    want.refusals + 1,
+                    query,
+                    want.slot(),
+                    want.refusals() + 1,
                     !backup && server.equals(router.owner(key))));
       }
       case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE, DAMAGED ->
-          want.query.fail(failure);
+          query.fail(failure);
     }
   }
 
@@ -310,14 +281,15 @@ public final class Reads {
   private void askForLarge(Connection server) {
     for (var next = largeValues.next(server); next != null; next = largeValues.next(server)) {
       Want want = next.want();
-      Key key = want.needed() ? want.query.set().key(want.slot) : null;
+      Key key = want.needed() ? want.query().set().key(want.slot()) : null;
       if (key != null && server.equals(router.owner(key))) {
         largeValues.started(server, next.length());
         KeysCall call = sendSoon(new KeysCall(this, server, false, router.epoch()));
         call.markLarge(next.length());
-        call.add(want.query, want.slot, key, want.refusals);
+        call.add(want.query(), want.slot(), key, want.refusals());
+        want.letGo();
       } else if (key != null) {
-        route(want.query, want.slot, want.refusals, false);
+        route(want.query(), want.slot(), want.refusals(), false);
       }
     }
   }
@@ -325,8 +297,8 @@ public final class Reads {
   /** Makes the next attempt after one whose server went silent or away. */
   void lost(Want want, Failure why) {
     if (want.needed()) {
-      want.query.obstacle = why;
-      reroute(want.query, want.slot, want.refusals);
+      want.query().obstacle = why;
+      reroute(want.query(), want.slot(), want.refusals());
     }
   }
 
