@@ -24,8 +24,7 @@ For stock clients, the gateway now closes a connection 10 s after such an error,
 
 A rerun rejects all calls of the step, and Node exits on a rejection that nobody awaits yet. The view now marks its calls as handled. Test: `client.test.ts`.
 
-**Still open** for a promise that the function derives, as with an `async` helper that it starts and awaits later. Its test is marked `todo`. A library cannot mark that promise.
-Never settling the calls would skip the function's `finally` blocks, and so keep its locks. Answering them would show the function two instants.
+That did not cover [promises that the function derives](node-exits-over-a-derived-promise.md).
 
 ## One refused `WATCH` stopped Python's reads
 

@@ -1,0 +1,25 @@
+# Node exited at a rerun, over a promise that the function had derived
+
+An independent test found it, and [the first fix](connectors-outlasted-their-faults.md) covered only the view's own promises.
+
+A snapshot's function starts two `async` helpers, and awaits them in turn. A rerun rejects the reads of both. The function ends at the first, nobody ever awaits the second, and Node exits on that rejection.
+
+## Fix
+
+Each run has a context of its own, by `AsyncLocalStorage`. Once a run is discarded, a hook of `node:v8` marks each promise that settles in its context as handled. The run that stands, and all other code, keep Node's usual rule.
+
+| Option | Verdict |
+|---|---|
+| Never settle the discarded run's reads | It skips the function's `finally` blocks, and so keeps its locks |
+| Answer them | It shows the function two instants |
+| Listen for `unhandledRejection` | It changes the rule for the whole process. It misses a wrapped error, and an application's own listener still exits |
+| Mark what settles in the same turn as the rejection | It misses a helper that waits for something in `finally` |
+
+## Cost
+
+On Node 20 and 22, `AsyncLocalStorage` turns on a hook for every promise of the process, from the first snapshot on. The second hook runs for 60 s after each rerun. Neither cost was measured.
+A helper of a discarded run that rejects later than that still counts as unhandled. Within that time, its own mistakes go unreported.
+
+## Tests
+
+`client.test.ts` runs each case in a process of its own: derived promises, wrapped errors, slow cleaning up, a read after the run, and a rejection in the run that stands, which must still end the process.
