@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SelectStrategy;
 import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,6 +33,22 @@ class LoopsTest {
 
     assertThat(wasOpen).isCompletedWithValue(true);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void closedLoopsLeaveNothingBehindThoughNettysGlobalThreadIsGone() {
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    GlobalEventExecutor.INSTANCE.execute(over::join);
+    try {
+      Loops loops = Loops.oneWithSpares("orphaned");
+      loops.close();
+
+      assertThat(loops.group().terminationFuture().awaitUninterruptibly(30, TimeUnit.SECONDS))
+          .as("its listeners have run, which free its buffers and threads")
+          .isTrue();
+    } finally {
+      over.complete(true);
+    }
   }
 
   /** Of the kind that {@link Sockets} makes on Netty 4.1. */

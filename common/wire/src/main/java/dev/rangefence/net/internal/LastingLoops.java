@@ -9,6 +9,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.netty.util.concurrent.Promise;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,17 @@ final class LastingLoops extends MultiThreadIoEventLoopGroup {
 
   @Override
   protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... unused) {
-    return new Lasting(this, executor, io);
+    Promise<Boolean> ended = ImmediateEventExecutor.INSTANCE.newPromise();
+    Executor tellingOfTheEnd =
+        life ->
+            executor.execute(() -> {
+              try {
+                life.run();
+              } finally {
+                ended.trySuccess(true);
+              }
+            });
+    return new Lasting(this, tellingOfTheEnd, io, ended);
   }
 
   /** A turn polls the sockets, reads them, runs the tasks and timers, and sends what they made. */
@@ -39,10 +52,18 @@ final class LastingLoops extends MultiThreadIoEventLoopGroup {
 
     private static final int TASKS_PER_FLUSH = 64;
 
+    private final Future<?> ended;
     private @Nullable Crew crew;
 
-    Lasting(LastingLoops group, Executor executor, IoHandlerFactory io) {
+    Lasting(LastingLoops group, Executor executor, IoHandlerFactory io, Future<?> ended) {
       super(group, executor, io);
+      this.ended = ended;
+    }
+
+    /** Netty's own tells its listeners on one global thread, which a full heap ends for good. */
+    @Override
+    public Future<?> terminationFuture() {
+      return ended;
     }
 
     /** Before the thread starts. */
