@@ -38,6 +38,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <string.concat>indyWithConstants</string.concat>
     <format.mode>check</format.mode>
     <format.skip>false</format.skip>
     <!-- -DskipTests skips every test, and -DskipITs only those on real processes. -->
@@ -319,6 +320,7 @@
             <compilerArgs>
               <arg>-J-XX:TieredStopAtLevel=1</arg>
               <arg>-J-XX:+UseSerialGC</arg>
+              <arg>-XDstringConcat=${string.concat}</arg>
             </compilerArgs>
           </configuration>
           <executions>

@@ -13,6 +13,8 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <!-- Otherwise each + is linked at its first use, and a full heap at that moment breaks it for good. -->
+    <string.concat>inline</string.concat>
   </properties>
 
   <dependencies>

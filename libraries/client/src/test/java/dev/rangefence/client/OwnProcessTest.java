@@ -47,7 +47,6 @@ class OwnProcessTest {
   }
 
   @Test
-  @ExpectedToFail("a concatenation is linked at its first use, which a full heap can break")
   void noMessageIsLeftToBeLinkedAtItsFirstUse() throws IOException {
     for (Class<?> type : List.of(Failure.class, Key.class)) {
       try (InputStream in = type.getResourceAsStream(type.getSimpleName() + ".class")) {
