@@ -7,7 +7,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A front end's client, which reads nothing and only asks for owners. */
 class LocateTest {
@@ -55,7 +54,19 @@ class LocateTest {
   }
 
   @Test
-  @ExpectedToFail("only a call makes it ask another server, and the call does not wait")
+  void betweenItsCallsItFollowsEachMoveAtOnce() {
+    assertThat(client.locate(KEY)).isPresent();
+    cluster.world.runFor(ofMillis(1500));
+    cluster.drained.add("a");
+    cluster.moveAllTo("b");
+    cluster.world.runFor(ofMillis(100));
+    cluster.moveAllTo("c");
+    cluster.world.runFor(ofMillis(100));
+
+    assertThat(client.locate(KEY).orElseThrow().name()).isEqualTo("c");
+  }
+
+  @Test
   void itsFirstCallAfterAPauseIsAsFreshAsAnyOther() {
     cluster.drained.add("a");
     cluster.moveAllTo("b");

@@ -282,12 +282,13 @@ class ReadsTest {
   }
 
   @Test
-  void anIdleClientSendsNothing() {
+  void anIdleClientOnlyLeavesOneRequestForTheMapAtASecondServer() {
     read(X);
     cluster.heard.clear();
     world.runFor(ofSeconds(60));
 
-    assertThat(cluster.heard).isEmpty();
+    assertThat(cluster.heard(Request.class))
+        .containsExactly(new Request.Ping(), new Request.AwaitMap(1));
   }
 
   @Test

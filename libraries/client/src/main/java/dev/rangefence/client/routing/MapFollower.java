@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * closely, a request also stays open until there is a newer map. So does one for an attempt that is
  * waiting. While attempts are parked, it also asks one server after another, in case those that it
  * talks to are all dead or behind. The map is only ever a hint: servers check their own right.
+ *
+ * <p>A source that has drained or is cut off gets no more maps, and a client that makes no calls
+ * would not notice. So a request also stays open at a second server, the <em>witness</em>.
  */
 final class MapFollower {
   /** A map that no server catches up with is from before the whole cluster was restored. */
@@ -52,6 +55,11 @@ final class MapFollower {
   private volatile RangeMap map = RangeMap.EMPTY;
   private boolean running;
   private @Nullable Connection source;
+  private @Nullable Connection witness;
+
+  /** Whether it has ever been asked for an owner. It then wants each change at once. */
+  private boolean locating;
+
   private long sourceEpoch;
   private Timer quiet = Timer.NONE;
   private Timer replacing = Timer.NONE;
@@ -93,6 +101,7 @@ final class MapFollower {
   void forget() {
     map = RangeMap.EMPTY;
     source = null;
+    witness = null;
     sourceEpoch = 0;
     unreachedEpoch = 0;
     candidates = seeds;
@@ -130,6 +139,7 @@ final class MapFollower {
     if (!running) {
       return;
     }
+    locating = true;
     if (source == null || source.problem() != null) {
       search();
     } else {
@@ -147,10 +157,21 @@ final class MapFollower {
    * another for its epoch, which may make that one the source.
    */
   void askAnother(Connection doubted, long start) {
-    Connection other = connections.firstUsable(map.servers(), start);
-    other = doubted.equals(other) ? connections.firstUsable(map.servers(), start + 1) : other;
+    Connection other = otherThan(doubted, start);
     if (other != null) {
       other.ping();
+    }
+  }
+
+  private @Nullable Connection otherThan(Connection doubted, long start) {
+    Connection other = connections.firstUsable(map.servers(), start);
+    return doubted.equals(other) ? connections.firstUsable(map.servers(), start + 1) : other;
+  }
+
+  private void askWitness() {
+    witness = running && source != null ? otherThan(source, firstChoice) : null;
+    if (witness != null) {
+      witness.awaitMap(map.epoch());
     }
   }
 
@@ -177,6 +198,8 @@ final class MapFollower {
     if (source == null || source.problem() != null || retries.anyParked()) {
       source = connection;
       awaitMap();
+    } else if (connection.equals(witness)) {
+      connection.awaitMap(map.epoch());
     }
   }
 
@@ -229,14 +252,21 @@ final class MapFollower {
             () -> {
               quiet = Timer.NONE;
               awaitMap();
+              askWitness();
             });
   }
 
-  void onMapUpdate(MapUpdate update) {
+  void onMapUpdate(Connection from, MapUpdate update) {
     RangeMap before = map;
     map = before.apply(update);
-    if (quiet.equals(Timer.NONE)) {
+    if (map.epoch() > before.epoch() && from.equals(witness)) {
+      source = from;
+    }
+    if (locating || quiet.equals(Timer.NONE)) {
       awaitMap();
+    }
+    if (locating) {
+      askWitness();
     }
     awaitMapOnceQuiet();
     if (map.epoch() > before.epoch()) {

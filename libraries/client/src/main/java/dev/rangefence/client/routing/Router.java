@@ -291,7 +291,7 @@ public final class Router implements ConnectionListener {
 
   @Override
   public void onMapUpdate(Connection connection, MapUpdate update) {
-    maps.onMapUpdate(update);
+    maps.onMapUpdate(connection, update);
   }
 
   @Override
