@@ -6,7 +6,7 @@ It also found that those fixes refused a lone `RF.READ VALUES` of 20,000 keys of
 | Cause | Fix |
 |---|---|
 | A request to a server kept all its queries until its last answer, and each query kept its result. Callers that list the same page share one request. So one reply had each of 200 callers unpack that page, and all 200 copies stayed reachable, even those of refused reads | `Want` lets go of its query as soon as that has ended or has its answer |
-| `RF.WATCH` unpacked its page, and then asked for memory | It asks first |
+| `RF.WATCH` and a lone `RF.LIST` unpacked their page, and then asked for memory | They ask first |
 | For `VALUES`, the Java client unpacked the keys, and checked them only against that one read's limit | The gateway lists the pages packed, takes room from its own pool, and only then unpacks them and reads the values |
 | That limit was an eighth of the heap divided among the threads, hence the needless refusals | The same fix. The pool is the one that the reply must fit anyway |
 | In any Java client, neither such keys nor the answers of steps that wait for their turns counted across snapshots | `SnapshotMemory` bounds them together |

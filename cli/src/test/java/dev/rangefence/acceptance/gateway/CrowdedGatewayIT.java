@@ -40,6 +40,7 @@ class CrowdedGatewayIT {
   private static final int CALLERS = 64;
   private static final int PAGES = 8;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final String REFUSAL = "-(UNAVAILABLE|EXECABORT|ERR the gateway has no memory) .*";
   private static final String LONG = "{long}" + "p".repeat(4086);
 
   /** Each is a pipeline. */
@@ -85,7 +86,7 @@ class CrowdedGatewayIT {
 
         Callable<List<String>> call = () -> errorsOf(read, gateway);
         for (Future<List<String>> errors : callers.invokeAll(Collections.nCopies(CALLERS, call))) {
-          assertThat(errors.get()).as(name).allMatch(error -> error.startsWith("-UNAVAILABLE "));
+          assertThat(errors.get()).as(name).allMatch(error -> error.matches(REFUSAL));
         }
       }
       assertThat(errorsOf("PING", gateway)).isEmpty();

@@ -54,23 +54,24 @@ class HeapTest {
     assertThat(rig.memory.usedBytes()).isZero();
   }
 
-  @Test
-  void aWatchedPrefixThatDoesNotFitIsRefusedBeforeItIsUnpacked() {
+  @ParameterizedTest
+  @CsvSource({"RF.WATCH", "RF.LIST"})
+  void aLonePageThatDoesNotFitIsRefusedBeforeItIsUnpacked(String verb) {
     fill(LONG_PREFIX, 1000, 0);
-    String watch = "RF.WATCH " + LONG_PREFIX;
+    String list = verb + " " + LONG_PREFIX;
     String refusal = "-UNAVAILABLE the gateway has no memory left";
     // It has 1 MiB for 4 MB of keys. The first refusal loads the classes.
     Rig small = new Rig(null, 1 << 20);
     small.client.table.putAll(rig.client.table);
-    assertThat(small.ask(watch, "UNWATCH")).startsWith(refusal);
+    assertThat(small.ask(list, "UNWATCH")).startsWith(refusal);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    String reply = small.ask(watch);
+    String reply = small.ask(list);
 
     long allocated = threads.getCurrentThreadAllocatedBytes() - before;
     assertThat(reply).startsWith(refusal);
-    assertThat(allocated).as("bytes allocated for a refused watch").isLessThan(1 << 20);
+    assertThat(allocated).as("bytes allocated for a refused page").isLessThan(1 << 20);
   }
 
   @Test
