@@ -16,7 +16,7 @@ Steps before one whose read has failed keep their answers.
 
 The first attempt waited for all open steps. `SnapshotStoriesTest` showed that a walk beside another then took five round trips for four levels.
 Taking only the steps whose answers have arrived was another design. By reasoning, answers that arrive one by one would still cost a review each.
-The cost is that a waiting step ends only when the slowest of its group has been answered. Steps that each begin after the last has ended are still proven one by one.
+A waiting step then ended only with the slowest of its group, which [has been mended](a-step-waits-for-a-later-one.md). Steps that each begin after the last has ended are still proven one by one.
 
 On real processes the 600 steps now take one further round trip. The 60,000 take 0.3 to 2.8 s, and still hold up other reads for 0.1 to 0.9 s. Tests: `WideReadsTest`.
 

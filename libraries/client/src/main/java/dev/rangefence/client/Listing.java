@@ -37,6 +37,8 @@ public final class Listing {
   /** Unpacked when first asked for. The list is immutable, so threads may race to do that. */
   private @Nullable List<Item> items;
 
+  private @Nullable Listing twin;
+
   /**
    * Makes a page, as a stand-in for the client may have to.
    *
@@ -69,12 +71,18 @@ public final class Listing {
     }
     Listing filled = new Listing(cursor, page, List.copyOf(ofItsKeys));
     filled.items = items;
+    filled.twin = twin;
     return filled;
+  }
+
+  /** Takes a listing of the same page, so that the keys are unpacked once for both. */
+  void shareKeysOf(Listing same) {
+    twin = same;
   }
 
   /** The keys of this page, with their versions. */
   public List<Item> items() {
-    List<Item> unpacked = items;
+    List<Item> unpacked = twin == null ? items : twin.items();
     if (unpacked == null) {
       List<Reply.ListedKey> rows = PageValue.rows(prefix(), page);
       unpacked = rows.stream().map(row -> new Item(row.key(), row.version())).toList();

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,14 +30,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step that must wait for its turn reads its keys at once, into a set of its own. In its turn
  * it only has to prove those answers, which seldom takes a message. So steps travel side by side.
- * Steps that began together are proven together, or a key that keeps changing would cost each of
- * them a round trip and a review of the whole set.
+ * Steps that are answered together are proven together, or a key that keeps changing would cost
+ * each of them a round trip and a review of the whole set.
  */
 final class SnapshotRun implements Snapshot {
   private static final Failure CONTRADICTED =
       new Failure(Reason.UNAVAILABLE, "a key of the snapshot has changed; the read starts again");
   private static final Key[] NO_KEYS = {};
   private static final int USUAL_KEYS = 64;
+
+  /** How long a step that has its answers waits for later steps, which it may not need. */
+  private static final long GATHERING_NANOS = 1_000_000;
 
   /** Makes the answer at {@code index} of a step from its slot. */
   private interface Shower<E> {
@@ -52,6 +57,9 @@ final class SnapshotRun implements Snapshot {
   private final long deadlineNanos;
   private final boolean fromOutside;
   private final ReadSet set;
+
+  /** By slot, the pages whose keys have been counted. Whoever has the set has this too. */
+  private final Map<Integer, Listing> unpacked = new HashMap<>();
 
   /** What steps have read ahead of their turns. No open query counts it against the limit. */
   private final AtomicLong bytesAhead = new AtomicLong();
@@ -149,7 +157,10 @@ final class SnapshotRun implements Snapshot {
   /** Reading a page's values unpacks its keys, which may then take hundreds of times as much. */
   private Listing page(ListCursor cursor, int slot) {
     Listing page = new Listing(cursor, set.keep(slot), null);
-    if (cursor.bringsValues()) {
+    Listing earlier = cursor.bringsValues() ? unpacked.putIfAbsent(slot, page) : null;
+    if (earlier != null) {
+      page.shareKeysOf(earlier);
+    } else if (cursor.bringsValues()) {
       set.alsoHold(page.keyBytes());
       provenBytes = set.heldBytes();
       requireRoom();
@@ -257,31 +268,48 @@ final class SnapshotRun implements Snapshot {
     return begin(query(set, same -> show.get()), fresh);
   }
 
-  /**
-   * Proves the next step with those that began with it or have their answers, up to the first whose
-   * own read has failed.
-   */
+  /** Proves the next step with those after it that have their answers, or get them in a moment. */
   private <R> CompletableFuture<R> proveWaiting(Supplier<R> show) {
     requireRoom();
-    List<Ahead> group;
-    synchronized (this) {
-      int began = waiting.get(0).provenSlots;
-      group =
-          waiting.stream()
-              .takeWhile(each -> each.provenSlots == began || each.answers.isDone())
-              .toList();
-      waiting.subList(0, group.size()).clear();
+    CompletableFuture<Boolean> due = new CompletableFuture<>();
+    awaitAll(begunWithTheNext().iterator(), due);
+    if (!due.isDone()) {
+      reads.loop().run(() -> reads.loop().schedule(GATHERING_NANOS, () -> due.complete(true)));
     }
-    return CompletableFuture.allOf(
-            group.stream().map(Ahead::answers).toArray(CompletableFuture<?>[]::new))
-        .handle((none, failure) ->
-            group.stream().takeWhile(each -> !each.answers.isCompletedExceptionally()))
-        .thenCompose(answered -> {
-          answered.forEach(this::adopt);
-          Query<R> query = query(set, same -> show.get());
-          query.skipCopies(reads.clock().nanos());
-          return client.submit(query);
-        });
+    return due.thenCompose(now -> {
+      takeAnswered().forEach(this::adopt);
+      Query<R> query = query(set, same -> show.get());
+      query.skipCopies(reads.clock().nanos());
+      return client.submit(query);
+    });
+  }
+
+  private synchronized List<Ahead> begunWithTheNext() {
+    int began = waiting.get(0).provenSlots;
+    return waiting.stream().takeWhile(each -> each.provenSlots == began).toList();
+  }
+
+  /** One at a time, so that a wait which is cut short leaves no callback on each of thousands. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The result is due's.
+  private static void awaitAll(Iterator<Ahead> steps, CompletableFuture<Boolean> due) {
+    while (!due.isDone() && steps.hasNext()) {
+      CompletableFuture<ReadSet> answers = steps.next().answers;
+      if (!answers.isDone()) {
+        answers.whenComplete((own, failure) -> awaitAll(steps, due));
+        return;
+      }
+    }
+    due.complete(true);
+  }
+
+  /** Up to the first step whose own read is open, or has failed. */
+  private synchronized List<Ahead> takeAnswered() {
+    List<Ahead> answered =
+        waiting.stream()
+            .takeWhile(each -> each.answers.isDone() && !each.answers.isCompletedExceptionally())
+            .toList();
+    waiting.subList(0, answered.size()).clear();
+    return answered;
   }
 
   private void adopt(Ahead ahead) {

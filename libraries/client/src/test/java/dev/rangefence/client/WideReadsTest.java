@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads that take far more memory or steps than most. */
 final class WideReadsTest {
@@ -59,7 +60,34 @@ final class WideReadsTest {
     ListCursor cursor = ListCursor.of(Prefix.of(prefix)).withValues();
 
     assertThat(world.await(client.listAsync(cursor)).values()).hasSize(100);
-    assertTooLarge(client.snapshotAsync(view -> view.listAllAsync(Collections.nCopies(3, cursor))));
+    List<ListCursor> three = List.of(cursor, cursor.limit(500), cursor.limit(600));
+    assertTooLarge(client.snapshotAsync(view -> view.listAllAsync(three)));
+  }
+
+  @Test
+  void aPageThatIsAskedForAgainIsUnpackedAndCountedOnce() {
+    RangefenceClient client = cluster.client(it -> it.readMemoryBytes(10_000));
+    fill("{t}", 100, "v");
+    List<ListCursor> same = Collections.nCopies(100, ListCursor.of(Prefix.of("{t}")).withValues());
+
+    List<Listing> pages = world.await(client.snapshotAsync(view -> view.listAllAsync(same)));
+
+    assertThat(pages.get(99).items()).hasSize(100).isSameAs(pages.get(0).items());
+  }
+
+  @Test
+  void aStepDoesNotWaitForALaterOneThatIsStuck() {
+    RangefenceClient client = cluster.client(it -> it.copies(Copies.NONE));
+    List<Key> keys = fill("k", 3, "v");
+    cluster.set(keys.get(2), "v".repeat(Request.Read.LARGE_BYTES));
+    world.runFor(ofMillis(100));
+    world.wires().holdAt("app", "a", sent -> sent instanceof Request.Read it && !it.smallOnly());
+
+    CompletableFuture<Versioned> second =
+        client.snapshotAsync(view -> keys.stream().map(view::getAsync).toList().get(1));
+    world.runFor(ofMillis(10));
+
+    assertThat(second).isCompletedWithValue(cluster.get(keys.get(1)));
   }
 
   @Test
@@ -141,6 +169,23 @@ final class WideReadsTest {
 
     assertThat(world.await(read)).isEqualTo(keys.stream().map(cluster::get).toList());
     assertThat(client.stats().secondRounds()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("a client's reads wait in one line for each server, however many one caller has")
+  void aSmallReadDoesNotWaitForMostOfAHugeSnapshot() {
+    RangefenceClient client = cluster.client(it -> it.copies(Copies.NONE));
+    List<Key> keys = fill("k", 20_000, "v");
+    world.runFor(ofMillis(100));
+    client.snapshotAsync(view ->
+        CompletableFuture.allOf(
+            keys.stream().map(view::getAsync).toArray(CompletableFuture<?>[]::new)));
+
+    world.await(client.getAsync(Key.of("small")));
+
+    assertThat(cluster.heard(Request.Read.class).mapToInt(read -> read.asks().size()).sum())
+        .as("keys that were asked for first")
+        .isLessThan(keys.size() / 2);
   }
 
   @Test
