@@ -45,8 +45,8 @@ Cost: the first `build()` of a JVM took 0.9 to 1.1 s of its thread's CPU, where 
 Tests: `OwnProcessTest` and `CarelessCallersTest`. Not covered: a lambda or a class of the JDK or Netty that is first linked while the heap is full.
 `OwnProcessTest` lists the initializers that a first write still runs, and is expected to fail. It shows where a full heap would do harm, not the harm itself.
 
-Each `+` on strings was such a first use too, as a model that tested the client saw in `Failure`. It is still open: `OwnProcessTest` reads two class files, and is expected to fail.
-With `-XDstringConcat=inline` for the client, linked mode and the wire module, that test and the client's others passed. The option was taken out again, since it moves the allocations that `FullHeapTest` fails, and there was no time to run that.
+Each `+` on strings was such a first use too, as a model that tested the client saw in `Failure`. The client and the wire module are now compiled with `-XDstringConcat=inline`. `OwnProcessTest` reads two class files to check that.
+The option moves the allocations that `FullHeapTest` fails, and that test passes with it.
 
 ## Netty 4.1
 

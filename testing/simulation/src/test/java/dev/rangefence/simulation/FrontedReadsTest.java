@@ -144,6 +144,28 @@ final class FrontedReadsTest {
         .hasMessageContaining("16 MiB in all");
   }
 
+  @Test
+  @ExpectedToFail("while a table is out of memory, each step reads all earlier keys again")
+  void aLongWalkDoesNotReadAllItsKeysAgainAtEachStep() {
+    List<Key> keys = IntStream.range(0, 200).mapToObj(id -> Key.of("sql/t/{cold}" + id)).toList();
+    keys.forEach(key -> rows.put(key, ROWS));
+    database.cutOff(coldOwner);
+    world.runFor(Duration.ofSeconds(3));
+
+    world.await(
+        client.snapshotAsync(
+            view -> {
+              CompletableFuture<Versioned> walk = view.getAsync(keys.getFirst());
+              for (Key key : keys) {
+                walk = walk.thenCompose(_ -> view.getAsync(key));
+              }
+              return walk;
+            },
+            Duration.ofMinutes(5)));
+
+    assertThat(tally.of("fronted keys read together")).isLessThan(keys.size() / 2);
+  }
+
   private Versioned snapshotOfHotKeysThenCold(int count, int digits) {
     List<Key> keys =
         IntStream.range(0, count)
