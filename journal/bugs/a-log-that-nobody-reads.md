@@ -13,4 +13,4 @@ Once a node has started, its standard error goes through `LogQueue`: 4 MiB, a th
 | Wait for each line, up to a limit | It keeps the last line before a SIGKILL, but makes a loop wait for another thread when cores are short |
 | A queue that drops | Chosen. An orderly end or a failure waits up to 2 s for it |
 
-The cost: audit lines can be dropped too, after 4 MiB. A linked server logs through its application's logger, which may still block.
+The cost: audit lines can be dropped too, after 4 MiB. A linked server has [a queue of its own](a-blocked-logger-holds-up-a-linked-server.md).

@@ -16,21 +16,28 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(180)
 final class LinkedDrainIT {
-  @Test
-  void aDrainsCallbackRunsOnNoThreadThatCloseWaitsFor() {
+  static LocalCluster smallCluster() {
     ClusterSpec one = ClusterSpec.defaults().withCount(Role.GATEWAY, 0);
     for (Role role : List.of(Role.CONTROLLER, Role.STORAGE, Role.CACHE)) {
       one = one.withCount(role, 1);
     }
-    try (LocalCluster cluster = LocalCluster.temporary(one);
-        PortClaim ports = PortClaim.any(2);
-        LinkedCache app =
-            LinkedCache.builder("app", "127.0.0.1:" + ports.port(0))
-                .join(cluster.addresses(Role.CACHE).getFirst().toString())) {
-      assertThat(
-              Waiting.until(Duration.ofSeconds(60), () -> app.health().state() == Health.State.UP))
-          .isTrue();
+    return LocalCluster.temporary(one);
+  }
 
+  static LinkedCache join(LocalCluster cluster, PortClaim ports) {
+    LinkedCache app =
+        LinkedCache.builder("app", "127.0.0.1:" + ports.port(0))
+            .join(cluster.addresses(Role.CACHE).getFirst().toString());
+    assertThat(Waiting.until(Duration.ofSeconds(60), () -> app.health().state() == Health.State.UP))
+        .isTrue();
+    return app;
+  }
+
+  @Test
+  void aDrainsCallbackRunsOnNoThreadThatCloseWaitsFor() {
+    try (LocalCluster cluster = smallCluster();
+        PortClaim ports = PortClaim.any(2);
+        LinkedCache app = join(cluster, ports)) {
       Thread closer =
           app.drain()
               .thenApply(_ -> {

@@ -2,6 +2,7 @@ package dev.rangefence.front;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.FrontedStore.Owners;
 import java.lang.System.Logger;
@@ -16,7 +17,7 @@ import javax.sql.DataSource;
  * generations (F8). It gives the seat up when its server stops being a working member.
  */
 final class Relay implements AutoCloseable {
-  private static final Logger LOG = System.getLogger(Relay.class.getName());
+  private static final Logger LOG = Log.named(Relay.class.getName());
   private static final long PAUSE_MILLIS = 250;
 
   /** Once no server of 0.4.0 relays, its writers would wait for a relay in vain. */

@@ -1,5 +1,6 @@
 package dev.rangefence.postgres;
 
+import dev.rangefence.core.internal.Log;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.sql.SQLException;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Each kind has a lane of its own, so that no install waits behind a queue of writes.
  */
 final class Lane<Q, A> implements AutoCloseable {
-  private static final Logger LOG = System.getLogger(Lane.class.getName());
+  private static final Logger LOG = Log.named(Lane.class.getName());
   private static final int MAX_QUEUED = 16_384;
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   static final int MAX_BATCH = 128;

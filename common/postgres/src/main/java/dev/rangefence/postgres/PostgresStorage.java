@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Compression;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ExternalStorage;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresStorage implements ExternalStorage {
   static final String NO_SUCH_DATABASE = "3D000";
 
-  private static final Logger LOG = System.getLogger(PostgresStorage.class.getName());
+  private static final Logger LOG = Log.named(PostgresStorage.class.getName());
   private static final String TLS_ADVICE =
       " A node with TLS verifies its database. Add sslrootcert=FILE to the address, with the"
           + " authority of the server's certificate, or sslmode=disable to send values in the"

@@ -5,6 +5,7 @@ import dev.rangefence.client.CallListener.Outcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Log;
 import java.lang.System.Logger;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Times calls from outside, so that a client which nobody observes pays nothing for it. */
 final class ObservedClient implements RangefenceClient {
-  private static final Logger LOG = System.getLogger(ObservedClient.class.getName());
+  private static final Logger LOG = Log.named(ObservedClient.class.getName());
 
   private final RangefenceClient client;
   private final CallListener listener;

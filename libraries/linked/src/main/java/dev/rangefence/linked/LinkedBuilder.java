@@ -5,6 +5,7 @@ import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
@@ -135,6 +136,7 @@ public final class LinkedBuilder {
       throw new IllegalArgumentException(
           "others cannot reach " + advertise + ": give this host's address to advertise(...)");
     }
+    Log.writeOn(LogThread.OF_PROCESS);
     CacheSettings settings =
         new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes(), 0, true);
     About.Answer cluster =

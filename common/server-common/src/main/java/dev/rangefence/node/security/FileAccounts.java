@@ -1,6 +1,7 @@
 package dev.rangefence.node.security;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * or given a new secret, loses them on the connections that are already open too.
  */
 public final class FileAccounts implements Accounts {
-  private static final Logger LOG = System.getLogger(FileAccounts.class.getName());
+  private static final Logger LOG = Log.named(FileAccounts.class.getName());
 
   /** Only the hash is looked up, so the time that it takes tells nothing of a secret. */
   private record Credentials(String user, String secretHash) {}

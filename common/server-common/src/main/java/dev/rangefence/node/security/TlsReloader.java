@@ -3,6 +3,7 @@ package dev.rangefence.node.security;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Tls;
@@ -22,7 +23,7 @@ import java.util.concurrent.ScheduledExecutorService;
  * Follows the changes to a running node's {@link TlsFolder}. Files that do not work are ignored.
  */
 public final class TlsReloader implements AutoCloseable {
-  private static final Logger LOG = System.getLogger(TlsReloader.class.getName());
+  private static final Logger LOG = Log.named(TlsReloader.class.getName());
 
   /** A right must be gone within 2 s, and a gateway's command that has begun can take 1.75 s. */
   private static final int PERIOD_MILLIS = 200;

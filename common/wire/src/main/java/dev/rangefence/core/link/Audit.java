@@ -1,11 +1,12 @@
 package dev.rangefence.core.link;
 
+import dev.rangefence.core.internal.Log;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 
 /** The audit log: who steered the cluster, and who was turned away. It never names a key. */
 public final class Audit {
-  private static final Logger LOG = System.getLogger("dev.rangefence.Audit");
+  private static final Logger LOG = Log.named("dev.rangefence.Audit");
   private static final int MAX_CHARS = 300;
 
   private Audit() {}

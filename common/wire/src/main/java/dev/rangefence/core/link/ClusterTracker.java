@@ -1,6 +1,7 @@
 package dev.rangefence.core.link;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import java.lang.System.Logger;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * swap. A process whose id is on disk never moves, and only says what it has found. One loop only.
  */
 public final class ClusterTracker implements AutoCloseable {
-  private static final Logger LOG = System.getLogger(ClusterTracker.class.getName());
+  private static final Logger LOG = Log.named(ClusterTracker.class.getName());
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final Duration PAUSE_WITHOUT_ID = Duration.ofMillis(50);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);

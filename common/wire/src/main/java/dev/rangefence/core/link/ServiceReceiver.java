@@ -1,12 +1,13 @@
 package dev.rangefence.core.link;
 
+import dev.rangefence.core.internal.Log;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import org.jspecify.annotations.Nullable;
 
 /** Hands one link's requests to a service, and sends back the replies. */
 final class ServiceReceiver<M> implements Receiver<M> {
-  private static final Logger LOG = System.getLogger(ServiceReceiver.class.getName());
+  private static final Logger LOG = Log.named(ServiceReceiver.class.getName());
   private static final int MAX_OPEN_REQUESTS = 8192;
 
   private final Service<M> service;

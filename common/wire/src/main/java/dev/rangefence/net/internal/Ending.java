@@ -1,6 +1,7 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.Closure;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Ending {
   static final Closure BY_PEER = Closure.lost("closed by the other end");
 
-  private static final Logger LOG = System.getLogger(Ending.class.getName());
+  private static final Logger LOG = Log.named(Ending.class.getName());
   private static final int MAX_REASON_CHARS = 500;
 
   /** Ready-made, for when nothing can be allocated. */

@@ -1,6 +1,7 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.internal.Timeouts;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
  * loop.
  */
 final class Writes {
-  private static final Logger REFUSALS = System.getLogger("dev.rangefence.refusals");
+  private static final Logger REFUSALS = Log.named("dev.rangefence.refusals");
 
   private final Shard shard;
   private final Timeouts timeouts;

@@ -8,6 +8,7 @@ import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.PositionTable;
 import dev.rangefence.store.Guard;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * out unless that fence was in before the promise ended. One loop only.
  */
 final class Fallbacks {
-  private static final Logger LOG = System.getLogger(Fallbacks.class.getName());
+  private static final Logger LOG = Log.named(Fallbacks.class.getName());
 
   private enum Step {
     WAITING,

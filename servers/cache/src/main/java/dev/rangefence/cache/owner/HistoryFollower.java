@@ -4,6 +4,7 @@ import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Acknowledged;
 import dev.rangefence.control.lease.LeaseMessage.Outlived;
 import dev.rangefence.control.lease.LeaseMessage.Ruled;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.map.CacheServer;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * that hits stop after a restore even if the controllers cannot see it. One loop only.
  */
 final class HistoryFollower {
-  private static final Logger LOG = System.getLogger(HistoryFollower.class.getName());
+  private static final Logger LOG = Log.named(HistoryFollower.class.getName());
   private static final long NO_LIFE = -1;
 
   /** A leader that reaches the database has ruled on a new instance long before so many looks. */

@@ -13,6 +13,7 @@ import dev.rangefence.control.lease.LeaseMessage.Renewed;
 import dev.rangefence.control.lease.LeaseMessage.Welcome;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.internal.Backoff;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * that is welcomed, which takes a confirmed leader, becomes the session.
  */
 final class LeaseKeeper {
-  private static final Logger LOG = System.getLogger(LeaseKeeper.class.getName());
+  private static final Logger LOG = Log.named(LeaseKeeper.class.getName());
 
   /** Waits are counted in ticks, so that this process's own pause is not blamed on a controller. */
   private static final Duration TICK = Duration.ofMillis(100);

@@ -5,6 +5,7 @@ import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
@@ -23,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * classes that will serve, but they share no data with the cluster, and they are thrown away.
  */
 public final class Rehearsal {
-  private static final Logger LOG = System.getLogger(Rehearsal.class.getName());
+  private static final Logger LOG = Log.named(Rehearsal.class.getName());
   private static final Duration LENGTH = Duration.ofSeconds(3);
   private static final long MEMORY_BYTES = 16 << 20;
   private static final List<Address> SERVERS =
