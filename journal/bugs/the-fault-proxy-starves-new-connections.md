@@ -33,3 +33,11 @@ On those six cores, a restarted gateway's first connection, `SET` and `GET` stil
 ## The test
 
 `FaultProxyTest.aNewConnectionAndANewRuleWaitForNoBusyVirtualThread` keeps every carrier busy, and then opens a connection and adds a rule. It fails on the earlier proxy.
+
+## An independent review
+
+A review by a model that had not written the change compared both proxies line by line. It found no lost, reordered or early byte, and no deadlock, busy loop or leak. Hold, cut, strand, delay and throttle act as before.
+
+It found one defect. The proxy looks for a rule's marker in each read, and reads used to take 64 KiB. Netty's usual buffer shrinks to 64 bytes on a link that carries only pings, so the next write was split and its marker missed. A scenario that holds one write would then have waited in vain.
+
+Reads have the fixed size again. A first fix set it after the preamble, and changed nothing, since Netty keeps the size's rule from the first read on. `aMarkerIsSeenInAMessageThatFollowsManySmallOnes` fails on both earlier forms. With that, the proxy is as strict as before.

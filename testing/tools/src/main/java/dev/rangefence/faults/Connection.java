@@ -4,6 +4,7 @@ import dev.rangefence.core.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
@@ -17,6 +18,7 @@ import java.util.function.BiConsumer;
 /** One relayed connection: two pipes, which live until both have delivered their end. */
 final class Connection {
   private static final int CONNECT_MILLIS = 5_000;
+  private static final int READ_BYTES = 64 << 10;
 
   private final SocketChannel near;
   private final SocketChannel far = new NioSocketChannel();
@@ -26,9 +28,18 @@ final class Connection {
   /** Call it on the event loop of {@code accepted}. */
   Connection(Party caller, SocketChannel accepted, Party node, AtomicLong queuedInAllBytes) {
     near = accepted;
+    fixReadSize(far);
     near.eventLoop().register(far);
     forth = new Pipe(caller, near, node, far, queuedInAllBytes);
     back = new Pipe(node, far, caller, near, queuedInAllBytes);
+  }
+
+  /**
+   * Call it before the first read. Netty's usual buffer shrinks on a quiet link, and would split a
+   * message and its marker.
+   */
+  static void fixReadSize(SocketChannel socket) {
+    socket.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES));
   }
 
   List<Pipe> pipes() {

@@ -148,6 +148,7 @@ public final class FaultProxy implements AutoCloseable {
   }
 
   private void greet(Route route, SocketChannel accepted) {
+    Connection.fixReadSize(accepted);
     Party sender = route.sender();
     if (sender == null) {
       accepted.pipeline().addLast(new Greeting(caller -> relay(route, caller, accepted)));

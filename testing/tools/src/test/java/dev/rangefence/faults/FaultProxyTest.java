@@ -106,6 +106,23 @@ class FaultProxyTest {
     }
   }
 
+  /** Netty's usual buffer shrinks to 64 bytes on a link that carries only pings. */
+  @Test
+  void aMarkerIsSeenInAMessageThatFollowsManySmallOnes() throws IOException {
+    Rule hold = Rule.hold("cache-1", "storage-1");
+    String value = "v".repeat(200);
+    try (Ends ends = connect()) {
+      for (int ping = 0; ping < 200; ping++) {
+        assertCarries(ends.cache, ends.storage);
+      }
+      faults.addAt(Bytes.utf8(value), hold);
+
+      send(ends.cache, "write " + value);
+
+      assertSilent(ends.storage);
+    }
+  }
+
   @Test
   void aCutIsSilentAndOneWayAndAppliesToRepliesToo() throws IOException {
     try (Ends ends = connect()) {
