@@ -93,4 +93,4 @@ A pass says little about a test that draws unseeded numbers, so we read each new
 The next whole run took 1,504 s, and failed two older tests.
 
 - `RecordAndCheckIT` injects no fault, but puts two scenarios' load on a cold cluster, and had four cores. The checker rightly refused histories that were not tied to within a second. On four cores the ties were 225 to 623 ms at c0aa02b8, and 249 ms to over a second at 45d3d746, in four runs each. It now owns eight cores, like the other tests with a cluster under load. Its load and limits are the same.
-- `UnfitLeaderTest` waited a minute for a leader behind a firewall to notice that. It did so again in 3 of 84 runs, and the fault was the product's. A leader concludes that after 4 s in which peers answer it and never dial it. But a peer closes its silent link every 3 s, and then counts as silent for a round. If both did so in one round, the count began again. Such a round now takes only one off the count. Of 70 groups, 37 handed over within 8 s before, and 70 after. We had first guessed that another test's nodes dialled the leader. The fix has no held test.
+- `UnfitLeaderTest` waited a minute for a leader behind a firewall to notice that. It did so again in 3 of 84 runs, and the fault was the product's. A leader concludes that after 4 s in which peers answer it and never dial it. But a peer closes its silent link every 3 s, and then counts as silent for a round. If both did so in one round, the count began again. Such a round now takes only one off the count. Of 70 groups, 37 handed over within 8 s before, and 70 after. We had first guessed that another test's nodes dialled the leader. `GossipTest.aLeaderNoticesThatNobodyDialsItThoughItsPeersFallSilentTogether` plays those rounds in simulated time, and fails without the fix.
