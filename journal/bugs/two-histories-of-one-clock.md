@@ -16,7 +16,7 @@ A small main class of this release now runs on the old release's jars, and print
 
 A new format of the file would not have helped, since the old release writes it. The scenario checks that the client's class really came from the old release.
 
-The scenario now starts from 0.4.0. That has the same cluster version, so the check that `finish-upgrade` refuses beside an old node runs only for a release with new formats. `ClusterVersionTest` still has it.
+The scenario now starts from 0.4.0. That has the same cluster version, so the check that `finish-upgrade` refuses beside an old node runs only for a release with new formats. `ClusterVersionTest` still has it for a cache server. For storage nodes it used a stand-in for the handshake, so no test was left that ran `ReleaseCheck` against an older node. `ReleaseCheckTest` now does, in simulation, for controllers too. No test has an older node behind a real socket.
 
 ## Cost
 
