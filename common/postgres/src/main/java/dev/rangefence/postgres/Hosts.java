@@ -44,6 +44,10 @@ final class Hosts extends PGSimpleDataSource {
     return getServerNames()[host] + ":" + requireNonNull(getPortNumbers())[host];
   }
 
+  String nameInUse() {
+    return nameOf(first.get());
+  }
+
   /** Reaches one host, be it a standby. */
   Connection connectTo(int host) throws SQLException {
     PGSimpleDataSource one = new PGSimpleDataSource();

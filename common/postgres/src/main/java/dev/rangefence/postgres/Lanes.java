@@ -1,5 +1,6 @@
 package dev.rangefence.postgres;
 
+import dev.rangefence.store.HolderId;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.postgres.Changes.Committed;
@@ -57,6 +58,9 @@ final class Lanes implements AutoCloseable {
    */
   final Lane<Doubt, Optional<String>> confirmations;
 
+  /** Its lane has no connection of its own: only controllers use it, which leave the rest idle. */
+  final CommitWatch commits;
+
   private final SqlSessions sessions;
   private final Standbys standbys;
   private final List<Lane<?, ?>> all = new ArrayList<>();
@@ -78,6 +82,9 @@ final class Lanes implements AutoCloseable {
     installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
     sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);
     confirmations = lane("confirm", 1, this::confirm, _ -> 0);
+    commits =
+        new CommitWatch(
+            oneByOne("probe", (db, _) -> History.reachStandbys(db, HolderId.NOBODY), _ -> 0));
   }
 
   /** Whether this answer needs the proof of H7. */

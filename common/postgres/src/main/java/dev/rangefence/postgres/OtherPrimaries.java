@@ -1,5 +1,8 @@
 package dev.rangefence.postgres;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import static java.util.stream.Collectors.joining;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,7 +22,15 @@ import java.util.stream.IntStream;
  */
 final class OtherPrimaries {
   private static final long PAUSE_SECONDS = 1;
+  private static final String WAITING = "it waits for a synchronous standby of its own";
+  private static final String LACKING =
+      "it lacks acknowledged commits. To give those up, stop the first, and run 'rangefence"
+          + " accept-loss'";
 
+  /** A primary that the latest search passed over. */
+  private record Rival(long timeline, String advice) {}
+
+  private final Map<Integer, Rival> rivals = new ConcurrentSkipListMap<>();
   private final Hosts hosts;
   private final Runnable reconnect;
   private final Executor threads = task -> Thread.ofVirtual().name("postgres-search").start(task);
@@ -75,13 +86,32 @@ final class OtherPrimaries {
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
       Sighting seen = History.compare(connection, History.lookOnce(connection, id), mark);
-      if (seen.inLifeOf(mark).objection(mark) == null && History.timeline(connection) > after) {
-        hosts.startWith(host);
-        reconnect.run();
-        found.complete(true);
+      long timeline = History.timeline(connection);
+      if (seen.inLifeOf(mark).objection(mark) != null) {
+        rivals.put(host, new Rival(timeline, LACKING));
+      } else if (after > 0 && CommitWatch.Quorum.of(connection).isShort()) {
+        // No search would lead back, should the former primary get a standby first.
+        rivals.put(host, new Rival(timeline, WAITING));
+      } else {
+        rivals.remove(host);
+        if (timeline > after) {
+          hosts.startWith(host);
+          reconnect.run();
+          found.complete(true);
+        }
       }
     } catch (SQLException downOrAStandby) {
-      // It is no better.
+      rivals.remove(host);
     }
+  }
+
+  /** Sentences to append, on each primary of a later timeline that a search has passed over. */
+  String adviceOnRivals(long timeline) {
+    return rivals.entrySet().stream()
+        .filter(each -> each.getValue().timeline() > timeline)
+        .map(each ->
+            ". %s is a primary too, but %s"
+                .formatted(hosts.nameOf(each.getKey()), each.getValue().advice()))
+        .collect(joining());
   }
 }

@@ -257,8 +257,22 @@ public final class PostgresStorage implements ExternalStorage {
     return compare(seen, wanted)
         .thenCompose(shared ->
             shared.inLifeOf(wanted).objection(wanted) == null
-                ? completedFuture(false)
+                ? turnIfStalled(seen, wanted, id)
                 : others.turnToOneWith(wanted, id, 0));
+  }
+
+  private CompletableFuture<Boolean> turnIfStalled(Sighting seen, CommitMark wanted, ClusterId id) {
+    return lanes()
+        .commits
+        .stall()
+        .filter(stall -> seen instanceof Sighting.Instance found && found.id() == stall.instance())
+        .map(stall -> others.turnToOneWith(wanted, id, stall.timeline()))
+        .orElseGet(() -> completedFuture(false));
+  }
+
+  private String describe(CommitWatch.Stall stall) {
+    return "the primary %s takes no commit: check its synchronous standby%s"
+        .formatted(inspected.nameInUse(), others.adviceOnRivals(stall.timeline()));
   }
 
   /** Completes on any thread. */
@@ -339,6 +353,8 @@ public final class PostgresStorage implements ExternalStorage {
     SqlSessions sessions =
         new SqlSessions(
             gate, () -> Connections.pool(pooled, Lanes.CONNECTIONS), inspector::connectFailure);
-    return new Tie(id, new Lanes(gate, sessions, standbys, this::toValue));
+    Lanes lanes = new Lanes(gate, sessions, standbys, this::toValue);
+    gate.reportStallsBy(() -> lanes.commits.stall().map(this::describe));
+    return new Tie(id, lanes);
   }
 }

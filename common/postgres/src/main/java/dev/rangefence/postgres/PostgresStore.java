@@ -239,7 +239,10 @@ final class PostgresStore implements RestorableStore {
 
   @Override
   public void reviewStandbys(long instance) {
-    storage.inspector.submit(connection -> History.reviewStandbys(connection, instance));
+    storage.inspector.submit(connection -> {
+      storage.lanes().commits.review(connection, instance);
+      return History.reviewStandbys(connection, instance);
+    });
   }
 
   @Override

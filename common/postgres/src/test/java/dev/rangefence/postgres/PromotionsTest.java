@@ -114,7 +114,6 @@ class PromotionsTest {
   }
 
   @Test
-  @ExpectedToFail("a successor is sought only when an admission fails, or commits are lacking")
   void alsoIfItNeverRestarted() {
     name("*");
     assertThat(admit()).isInstanceOf(Instance.class);
@@ -127,6 +126,76 @@ class PromotionsTest {
     node.look();
 
     assertThat(node.instance().id()).as("the instance that it turns to").isNotEqualTo(former);
+  }
+
+  /** The paused sender stands for a cut link: the primary still lists its standby. */
+  @Test
+  void alsoIfItTakesItsStandbyForConnectedAndNobodyWrites() throws Exception {
+    long former = awaitTheStandby();
+    awaitReplay();
+    String sender = primary.sql("select pid from pg_stat_replication");
+    signal("-STOP", sender);
+    try {
+      standby.promote();
+
+      Servers.await(() -> reviewAndLook(former) != former);
+      assertThat(primary.sql("select pid from pg_stat_replication")).isEqualTo(sender);
+    } finally {
+      signal("-CONT", sender);
+    }
+  }
+
+  @Test
+  void aPrimaryThatCommitsIsNotLeftForAStandbyThatWasPromotedOnTrial() {
+    long inUse = node.instance().id();
+    promoteOnceCaughtUp();
+
+    for (int review = 0; review < 20; review++) {
+      assertThat(reviewAndLook(inUse)).isEqualTo(inUse);
+    }
+    assertThat(node.store.gate().problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, lacks acknowledged commits", "false, a synchronous standby of its own"})
+  void healthNamesBothIfNeitherWillDoUntilOneCommits(boolean lacks, String why) throws IOException {
+    if (lacks) {
+      promoteOnceCaughtUp();
+      assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+      another = follow("another");
+    }
+    long inUse = awaitTheStandby();
+    if (lacks) {
+      another.close();
+    } else {
+      standby.sql("alter system set synchronous_standby_names = '*'");
+      standby.sql("select pg_reload_conf()");
+      promoteOnceCaughtUp();
+    }
+
+    Servers.await(() -> reviewAndLook(inUse) != inUse || problem().contains(why));
+    assertThat(problem()).contains(nameOf(primary), nameOf(standby), why);
+
+    another = follow("third");
+    Servers.await(() -> reviewAndLook(inUse) == inUse && problem().isEmpty());
+    assertThat(node.write("door", 3, "revoked")).isEqualTo(APPLIED);
+  }
+
+  private String problem() {
+    return node.store.gate().problem().orElse("");
+  }
+
+  /** Returns the instance, which is admitted. */
+  private long awaitTheStandby() {
+    name("*");
+    Servers.await(() -> admit() instanceof Instance);
+    node.admit();
+    return node.instance().id();
+  }
+
+  private long reviewAndLook(long admitted) {
+    node.store.reviewStandbys(admitted);
+    return node.instance().id();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.rangefence.store.history;
 
+import java.util.function.Supplier;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.StoreUnavailable;
 import java.util.Optional;
@@ -37,6 +38,7 @@ public final class Gate {
   private volatile Recorder recorder = (_, _) -> CompletableFuture.completedFuture(true);
   private volatile BooleanSupplier awaited = () -> true;
   private volatile HolderId holder = HolderId.NOBODY;
+  private volatile Supplier<Optional<String>> stall = Optional::empty;
   private boolean onTrial;
   private int failedLooks;
   private String lastFailure = "";
@@ -144,13 +146,18 @@ public final class Gate {
     }
   }
 
-  /** Why nothing gets through, if the gate is closed or the latest looks have failed. */
+  /** Has {@link #problem} also say why the database takes no commit. It must not block. */
+  public void reportStallsBy(Supplier<Optional<String>> why) {
+    stall = why;
+  }
+
+  /** Says so if the gate is closed, the latest looks have failed, or no commit gets through. */
   public synchronized Optional<String> problem() {
     if (failedLooks == FAILED_LOOKS_IN_AN_OUTAGE
         && !(ruling instanceof Ruling.Closed shut && shut.refused())) {
       return Optional.of("the database does not answer: " + lastFailure);
     }
-    return ruling instanceof Ruling.Closed closed ? Optional.of(closed.reason()) : Optional.empty();
+    return ruling instanceof Ruling.Closed closed ? Optional.of(closed.reason()) : stall.get();
   }
 
   private boolean isOpenTo(long instance) {

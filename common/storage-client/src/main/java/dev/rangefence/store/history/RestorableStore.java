@@ -58,7 +58,10 @@ public interface RestorableStore extends Store {
    */
   CompletableFuture<List<HolderId>> departed(long instance);
 
-  /** Has the admitted instance record it if a standby follows that commits do not wait for (H6). */
+  /**
+   * Has the admitted instance record it if a standby follows that commits do not wait for (H6). If
+   * it takes no commit for want of a standby, later looks may turn to one that was promoted.
+   */
   void reviewStandbys(long instance);
 
   /**
