@@ -25,7 +25,10 @@ final class Schema {
       "schema rangefence is missing or incomplete. Check that the store's address names the"
           + " cluster's database. If it does, restore the schema, or let its restore finish";
 
-  /** The revision of the routines, kept as the schema's comment. The first had none. */
+  /**
+   * The revision of the routines, kept as the schema's comment. The first had none. A restore can
+   * replace the routines and leave the schema, so from 13 on a routine's own comment counts.
+   */
   private static final int ROUTINES = 13;
 
   private static final int FIRST_COUNTING_ROUTINES = 9;
@@ -160,7 +163,9 @@ final class Schema {
       for (String name : ROUTINE_SCRIPTS) {
         execute(connection, script(name));
       }
-      execute(connection, "comment on schema rangefence is 'routines " + ROUTINES + "'");
+      for (String bearer : List.of("schema rangefence", "function rangefence.lock_id()")) {
+        execute(connection, "comment on " + bearer + " is 'routines " + ROUTINES + "'");
+      }
     }
   }
 
@@ -211,11 +216,14 @@ final class Schema {
         first(
             connection,
             """
-            select coalesce(max(coalesce(substring(obj_description(n.oid, 'pg_namespace')
-              from '^routines ([0-9]{1,9})$')::int, 1)), 0)
+            select coalesce(max(coalesce(case when of_schema >= 13
+              then substring(obj_description(p.oid, 'pg_proc') from %1$s)::int else of_schema end, 1)), 0)
             from pg_namespace n join pg_class c on c.relnamespace = n.oid
+              left join pg_proc p on pronamespace = n.oid and proname = 'lock_id',
+              cast(substring(obj_description(n.oid, 'pg_namespace') from %1$s) as int) of_schema
             where nspname = 'rangefence' and relname = 'meta'
-            """));
+            """
+                .formatted("'^routines ([0-9]{1,9})$'")));
   }
 
   private static void checkServer(Connection connection) throws SQLException {

@@ -10,7 +10,8 @@ declare
   table_age int;
   trigger_age int;
 begin
-  if to_regclass('rangefence.slots') is not null then
+  -- Format 1 has no slots, so any that are there were left by the tables that the dump replaced.
+  if (select format > 1 from rangefence.meta) then
     if exists (select from rangefence.slots where slot >= 32) then
       return;
     end if;

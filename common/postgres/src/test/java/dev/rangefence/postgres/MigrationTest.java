@@ -11,11 +11,13 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.history.CommitMark;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens {@code format-1.sql}, a dump of the schema that release 0.1.0 made and wrote. */
 @Timeout(120)
@@ -138,6 +141,31 @@ class MigrationTest {
       assertThat(node.look().objection(node.store.gate().mark())).contains("accept-loss");
       assertThat(server.sql(ALL_OF_FORMAT_1)).isEqualTo(contents);
     }
+  }
+
+  /** It cannot drop the schema, so the schema's comment and all newer objects stay. */
+  @Test
+  void whatACleanRestoreLeavesDoesNotVouchForAPartOfTheDump() throws IOException {
+    server.runClient("pg_dump", "--clean", "--inserts", "-f", "dump", "postgres");
+    Path dump = folder.resolve("postgres/dump");
+    String grant = HexFormat.of().formatHex("grant".getBytes(UTF_8));
+    Files.writeString(dump, Files.readString(dump).replace(grant, "damaged"));
+    try (Node node = new Node(server.url(), cluster)) {
+      server.runClient("psql", "-q", "-f", "dump", "postgres");
+
+      assertThat(node.look().objection(CommitMark.NONE)).contains("in one transaction");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the dump drops the tables, and stops at a schema with routines it does not know")
+  void aCleanRestoreThatStopsAtErrorsLoadsIt() {
+    server.runClient("pg_dump", "-Fc", "-f", "dump", "postgres");
+    new Node(server.url(), cluster).close();
+
+    server.runClient("pg_restore", "--clean", "--exit-on-error", "-d", "postgres", "dump");
+
+    assertThat(server.sql(ALL_OF_FORMAT_1)).isEqualTo(contents);
   }
 
   @Test

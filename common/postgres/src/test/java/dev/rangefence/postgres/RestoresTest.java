@@ -348,6 +348,22 @@ class RestoresTest {
     assertRefusedUntilANewLife();
   }
 
+  /** Any object that the dump does not know keeps the schema, and so its comment. */
+  @Test
+  void olderRoutinesAreReplacedAlsoIfTheSchemaOutlivesTheRestore() {
+    String source = "select pg_get_functiondef('rangefence.unlock'::regproc)";
+    String current = server.sql(source);
+    server.sql("create or replace function rangefence.unlock() returns void language sql as ''");
+    server.runClient("pg_dump", "-Fc", "--no-comments", "-f", "dump", "postgres");
+    server.sql(current + "; create procedure rangefence.newer() language sql as ''");
+
+    assertThatThrownBy(() -> server.runClient("pg_restore", "--clean", "-d", "postgres", "dump"))
+        .hasMessageContaining("cannot drop schema");
+
+    assertThat(node.look()).isInstanceOf(Instance.class);
+    assertThat(server.sql(source)).isEqualTo(current);
+  }
+
   @Test
   void aDumpIntoAFreshServerIsUnfitUntilItIsWhole() {
     String dump = folder.resolve("first/dump").toString();
