@@ -32,7 +32,12 @@ A storage node's own batches already told deletes from puts. `BulkWriter` merges
 At first the database stored every member, also with no rule on the table. An independent test wrote one key 400 times a second beside a long snapshot, and a third of the writes were refused. Each write must pass all of the key's dead versions, and merging no longer lowered their number as commits slowed down.
 The routine now looks at the catalog, under a lock that keeps it as it is, and stores only the last member if nobody has added anything to the table. `RefusalsTest.withNoRuleOnTheTableOnlyTheLastWriteLeavesARowVersion` shows that.
 
-**Cost.** With a user's rule on the table, that slowdown stays. With a trigger of 3 ms, the same test saw 6,159 of 16,000 writes refused, since the trigger now runs for each. A commit takes at most 128 writes of one key on PostgreSQL.
+A constraint or an index only judges a write. So with those, each earlier member is tried in a subtransaction that is rolled back, and PostgreSQL removes such a row version under any snapshot.
+`RefusalsTest.norDoesAConstraintLeaveALongSnapshotMoreThanThat` shows that. Each try takes a transaction id. A trigger, a rule or a foreign key that refers to the table may act on a write, which must last (`whatATriggerDoesForEachWriteLasts`).
+
+**No fix for a slow trigger.** It must run for each write, and a key's writes take turns. So a trigger of 3 ms allows 333 a second, whatever we do. `RefusalsTest.aHotKeysWritesPassASlowTrigger` is expected to fail.
+
+**Cost.** With a user's trigger on the table, that slowdown stays. With a trigger of 3 ms, the same test saw 6,159 of 16,000 writes refused, since the trigger now runs for each. A commit takes at most 128 writes of one key on PostgreSQL.
 
 **Left.** If a commit got no answer, and its resend meets a constraint, all its members end as unknown, which is true. An error that passes by itself, such as a statement's timeout in one write's slow trigger, still refuses the whole call as unavailable, and clients retry.
 

@@ -233,10 +233,12 @@ declare
   upto int;
   own bytea[];
   judged boolean := false;
+  acts boolean := false;
   only_last boolean;
 begin
   -- Every row version slows a key's later writes while a long snapshot lasts. So a run's earlier writes
   -- are left out unless somebody has added to the table, which nobody can under the lock of unlock().
+  -- If all that was added only judges a write, and does not act on it, they are tried and taken back.
   if cardinality(sizes) between n + 1 and 2 * n - 1 then
     select relhasrules or relchecks > 0
         or exists (select from pg_trigger where tgrelid = c.oid and tgname <> 'refuse_bypass')
@@ -244,8 +246,11 @@ begin
           !~ '^(rangefence[.])?(objects_by_key|tombstones|keys_by_head|keys_by_tail)(_cc(new|old)[0-9]*)?$')
         or exists (select from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped
           and (attnum > 5 or atttypid not in ('int8'::regtype, 'bytea'::regtype)
-            or (attname = 'value' and attnotnull)))
-      into strict judged from pg_class c where oid = 'rangefence.objects'::regclass;
+            or (attname = 'value' and attnotnull))),
+      relhasrules or exists (select from pg_constraint where confrelid = c.oid)
+        or exists (select from pg_trigger
+          where tgrelid = c.oid and tgname <> 'refuse_bypass' and not tgisinternal)
+      into strict judged, acts from pg_class c where oid = 'rangefence.objects'::regclass;
   end if;
   for run in 1 .. n loop
     exit when hi = n;
@@ -275,7 +280,15 @@ begin
         select from unnest(own) k, rangefence.row_of(positions[lo], k) o where o.version = versions[hi]);
     end if;
     for i in lo .. hi loop
-      outcome := case when only_last and i < hi then array[0, 0, 0, 0]
+      if i < hi and not only_last and not acts then
+        begin
+          perform rangefence.write_one(positions[i], versions[i], own, vals[done + 1 : done + size], id);
+          set constraints all immediate;
+          raise sqlstate 'RF003';
+        exception when sqlstate 'RF003' then
+        end;
+      end if;
+      outcome := case when i < hi and (only_last or not acts) then array[0, 0, 0, 0]
         else rangefence.write_one(positions[i], versions[i], own, vals[done + 1 : done + size], id) end;
       set constraints all immediate; -- At the commit, a check would pass over a row that is overwritten.
       set constraints all deferred;

@@ -24,6 +24,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a database's administrator may do to it, while a user with few rights writes. */
 @Timeout(120)
@@ -217,6 +220,58 @@ class RefusalsTest {
     assertThat(writeInTurn("a", "b", "c")).isEqualTo(APPLIED);
     assertThat(node.read("key")).isEqualTo("c");
     assertThat(Integer.parseInt(server.sql(place))).isEqualTo(before + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "alter table rangefence.objects add check (value <> 'bad')",
+        "create index on rangefence.objects (length(value))",
+        ALLOWED + " initially deferred"
+      })
+  void norDoesAConstraintLeaveALongSnapshotMoreThanThat(String rule) throws SQLException {
+    server.sql(rule + "; create extension if not exists pageinspect");
+    String versions =
+        "select count(t_data) from heap_page_items(get_raw_page('rangefence.objects', 0))";
+    try (Connection other = DriverManager.getConnection(server.url());
+        Statement statement = other.createStatement()) {
+      statement.execute("begin isolation level repeatable read; select from rangefence.objects");
+      int before = Integer.parseInt(server.sql(versions));
+
+      assertThat(writeInTurn("good", "old", "good")).isEqualTo(APPLIED);
+
+      server.sql("vacuum (freeze) rangefence.objects");
+      assertThat(Integer.parseInt(server.sql(versions))).isEqualTo(before + 1);
+    }
+  }
+
+  @Test
+  void whatATriggerDoesForEachWriteLasts() {
+    onEachUpdate("insert into rangefence.seen values (new.value)");
+    server.sql("create table rangefence.seen (value bytea); grant all on rangefence.seen to app");
+
+    assertThat(writeInTurn("a", "b", "c")).isEqualTo(APPLIED);
+    assertThat(server.sql("select count(*) from rangefence.seen")).isEqualTo("3");
+  }
+
+  @Test
+  @ExpectedToFail("the trigger runs for each write in turn, which takes longer than they may wait")
+  void aHotKeysWritesPassASlowTrigger() {
+    onEachUpdate("perform pg_sleep(0.05)");
+
+    assertThat(writeInTurn(Collections.nCopies(128, "new").toArray(String[]::new)))
+        .isEqualTo(APPLIED);
+  }
+
+  private static void onEachUpdate(String step) {
+    server.sql(
+        """
+        create function rangefence.own() returns trigger language plpgsql as
+          $$ begin %s; return new; end $$;
+        create trigger t before update on rangefence.objects for each row
+          execute function rangefence.own()
+        """
+            .formatted(step));
   }
 
   private WriteResult writeInTurn(String... values) {
