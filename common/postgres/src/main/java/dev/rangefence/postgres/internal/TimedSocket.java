@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketOption;
 import java.net.SocketTimeoutException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,6 +26,27 @@ import java.util.concurrent.CompletableFuture;
 final class TimedSocket extends Socket {
   /** Each piece gets the whole timeout, so that a slow link is not taken for a silent one. */
   private static final int PIECE_BYTES = 256 << 10;
+
+  /** By name, since an application on the module path need not have resolved {@code jdk.net}. */
+  private static final Map<String, Integer> KEEPALIVE =
+      Map.of("TCP_KEEPIDLE", 10, "TCP_KEEPINTERVAL", 5, "TCP_KEEPCOUNT", 3);
+
+  /** A migration has no timeout, and the kernel's default takes two hours to notice a dead host. */
+  @Override
+  @SuppressWarnings("unchecked") // All three take integers.
+  public void setKeepAlive(boolean on) throws SocketException {
+    super.setKeepAlive(on);
+    for (SocketOption<?> option : supportedOptions()) {
+      Integer value = KEEPALIVE.get(option.name());
+      if (value != null) {
+        try {
+          setOption((SocketOption<Integer>) option, value);
+        } catch (IOException e) {
+          throw new SocketException(e);
+        }
+      }
+    }
+  }
 
   @Override
   public InputStream getInputStream() throws IOException {
