@@ -28,5 +28,22 @@ The first three were found by independent tests on real processes, and the other
 
 A run takes over a load under the name that 0.4.0 gave it only if every receipt fits its own pieces. Otherwise a wrong source would take the marks and lock the right one out. New marks begin an epoch, so every piece is checked again.
 
-**Left.** Several files are read back by name, so they do not notice a key that none of them has. Such a key can still come from a file that changed under 0.4.0, or from a paused run of another source whose marks were all given up with `accept-loss`.
-`ClosedClusterIT.severalFilesDoNotOpenItBesideAKeyThatNoneOfThemHas` shows that, and is expected to fail. A fix needs one scan of everything, and a rule for keys that two files give alike.
+## A key that none of the files has
+
+Several files are read back by name, so they did not notice such a key. It can come from a file that changed under 0.4.0, or from a paused run of another source whose marks were all given up with `accept-loss`.
+
+**Fix.** Whichever share finds every piece sealed parses all files and scans the whole cluster before it opens it (`KeyCensus`). Both sides go into temporary files as hashes of 63 bits.
+
+| Option | Verdict |
+|---|---|
+| Compare the number of keys with the sum over the receipts | A key that two files give alike would hide a stranger |
+| Compare sums of hashes | It needs no second parse, but would refuse files that give a key alike, after the whole load |
+| Keep the hashes in memory | 6 TB of 28 KB values would need 1.7 GB |
+| Sort them in 64 temporary files (chosen) | It is exact for any overlap |
+
+**Cost.** One more parse of every file, and one scan with values, on one machine. It was not timed at size.
+
+**Tests.** `ClosedClusterIT.severalFilesDoNotOpenItBesideAKeyThatNoneOfThemHas` and `butTheyDoIfTwoOfThemGiveAKeyAlike`.
+
+**Left.** That paused run can still add a key between the last scan and the opening, in every kind of load. Only servers could close that gap, by comparing a source that each write names with the marks.
+That changes the wire format, and was not tried. `ClosedClusterIT.suchARunAddsNoKeyAfterTheLastCheck` is expected to fail.

@@ -28,3 +28,10 @@ When most addresses are silent a command waits 5 s for them. If the node that an
 A single address without `--cluster` cannot be checked against anything. The script cannot run writing commands as children, since killing it would leave the write running. For those, exit code 1 says "not applied", which is true of a JVM that never started.
 
 The script that first showed the stale address sets `cluster = production` and then prepares staging, which is now refused. A copy that names staging for that one step has all 10 deletes reach production.
+
+## Why one address alone stays open
+
+Take two runs of one command line, in one environment, that reach the same cluster. The operator meant that cluster in one, and another in the other. The command sees no difference, so it acts in both or in neither.
+Refusing both would make `--cluster` compulsory, and break every script that follows the manual. It would also not tell apart two clusters with the default name.
+Remembering which cluster answered at each address, as SSH does, fails on the first use, and in a pod or under cron, where nothing is kept. With TLS, credentials of one keyring already fail at any other's cluster.
+`WholeJobIT.norDoesItIfItIsTheOnlyOne` is expected to fail.

@@ -66,3 +66,14 @@ On a busy machine 20,000 small keys took 5.3 s in a cluster that had just starte
 
 **The strict option, measured.** It was not built. We counted the lines that a plain import wrote under a token newer than any at its start, since those are the ones that it would refuse.
 Of 5,000 lines in about 7 s, with two cache servers and 32 ranges, that was none on a quiet cluster, and 3,980 under `churn` at 500 moves a minute: one run each, on a busy machine. So plain imports would fail while ranges move, and the bug stays open.
+
+## Why `--if-absent` and `--overwrite` cannot be mended
+
+Take a file with the key k, and two clusters. One never had k. In the other, k was written and deleted after the file was made, and its range has had a new token since, so the tombstone is gone.
+No node of the second holds anything about k, so every question gets the same answer from both. The import must write k into the first, since that is its whole job. It therefore writes k into the second.
+
+Only a record of every deleted key, kept for ever, could tell them apart. Clusters of released versions have already dropped theirs. And a file does not say when it was made,
+so even that record could not tell a later revocation from an earlier delete that the operator means to undo.
+
+A first pass that notes which keys have a value would make `OvertakenImportIT.norDoesItUndoADeleteFromThen` pass, since its delete comes just before the first write. We did not build it:
+a delete that comes a moment sooner would still be undone, and only the test would have changed.

@@ -150,7 +150,6 @@ final class ClosedClusterIT {
 
   /** A run of another source has lost its marks, and wakes up to write a key. */
   @Test
-  @ExpectedToFail("several files are read back by name")
   void severalFilesDoNotOpenItBesideAKeyThatNoneOfThemHas() throws IOException {
     Path file = Files.writeString(folder.resolve("grants"), GRANTS);
     cli.ok("import", file, file, "--share=1/2");
@@ -159,6 +158,34 @@ final class ClosedClusterIT {
     }
 
     cli.run("import", file, file, "--share=2/2").fails(4, "stays closed");
+    cli.run("import", file, file, "--share=1/2").fails(4, "some other source", "stays closed");
+    cli.run("get", "eve").fails(3, "closed");
+  }
+
+  @Test
+  void butTheyDoIfTwoOfThemGiveAKeyAlike() throws IOException {
+    Path file = Files.writeString(folder.resolve("grants"), GRANTS);
+
+    cli.ok("import", file, file);
+
+    assertThat(cli.ok("get", "bob").out()).isEqualTo("viewer");
+  }
+
+  @Test
+  @ExpectedToFail("servers take any loader's writes until the cluster opens")
+  void suchARunAddsNoKeyAfterTheLastCheck() {
+    try (RangefenceClient own = loadAda(GRANTS_NAME);
+        RangefenceClient late = cluster.clientBuilder().name(Loading.CLIENT_NAME).build()) {
+      Loader loader = new Loader(cluster.admin(), own, GRANTS_NAME, 1);
+      loader.claim(0, "").join();
+      loader
+          .seal(0, "", new Versions(), () -> CompletableFuture.completedFuture(new Versions()))
+          .join();
+
+      loader.openIfWhole(() -> late.putAsync(Key.of("eve"), EDITOR).handle((_, _) -> 0)).join();
+    }
+
+    cli.run("get", "eve").exits(1);
   }
 
   /** The loss takes the latest writes, as one that an operator accepts does. */

@@ -8,6 +8,7 @@ import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.Role;
 import java.io.IOException;
 import java.io.Writer;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command exits with 0 only if it did the whole job, on the cluster that was meant. */
 class WholeJobIT {
@@ -65,6 +67,24 @@ class WholeJobIT {
     named.ok("put", "stray", "v", "--connect", address(REAL, Role.CACHE));
 
     Cli.on(SCRATCH).run("get", "stray").fails(1, "not found");
+  }
+
+  @Test
+  @ExpectedToFail("nothing tells the command which cluster was meant")
+  void norDoesItIfItIsTheOnlyOne() {
+    Cli.rangefence().run("put", "alone", "v", "--connect", address(SCRATCH, Role.CONTROLLER));
+
+    Cli.on(SCRATCH).run("get", "alone").exits(1);
+  }
+
+  @Test
+  void anImportIntoAnOpenClusterDoesNotMarkItAsFronting() {
+    String lines = line(Fronted.MARK.toUtf8(), "fronted") + line("beside the mark", "v");
+
+    assertThat(real.reading(lines.getBytes(UTF_8)).ok("import", "--overwrite").err())
+        .contains("front add");
+    real.run("get", Fronted.MARK).exits(1);
+    real.ok("get", "beside the mark");
   }
 
   @Test

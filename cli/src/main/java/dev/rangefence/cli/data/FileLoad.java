@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.core.Interval;
+import dev.rangefence.load.KeyCensus;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** Founds a cluster from files, each of which is one piece of a {@link Load}. */
-final class FileLoad {
+final class FileLoad implements Load.Filler {
   private static final int THREADS = Runtime.getRuntime().availableProcessors();
 
   private final List<ImportFile> files;
@@ -38,7 +39,7 @@ final class FileLoad {
         timeout,
         new Load.Plan(source, Set.of(formerName()), this::nameOf, files.size(), share, compression),
         new Progress("imported", total),
-        this::write);
+        this);
   }
 
   /** Only the other shares' files can tell a share that its own belong with those that are in. */
@@ -61,8 +62,30 @@ final class FileLoad {
     return (own == null ? new CheckedFile(files.get(piece)) : own).name();
   }
 
-  private void write(Load load, int piece) throws IOException {
+  @Override
+  public void fill(Load load, int piece) throws IOException {
     CheckedFile file = requireNonNull(checked.get(piece));
     load.piece(piece, file.entries(), files.size() == 1 ? Interval.ALL : null, file);
+  }
+
+  /** Several files are read back by name, which shows no key that none of them has. */
+  @Override
+  public void checkWhole(Load load) throws IOException {
+    if (files.size() == 1) {
+      return;
+    }
+    try (KeyCensus keys = new KeyCensus()) {
+      Share.ALL.forEach(
+          files.size(),
+          THREADS,
+          piece -> {
+            ImportFile file = files.get(piece);
+            file.read(entry -> keys.addFromSource(entry.key()), file.changed());
+          });
+      if (!nameOfAll().equals(source)) {
+        throw new IllegalStateException("a file changed during the import. Put it back as it was");
+      }
+      load.requireOnly(keys);
+    }
   }
 }

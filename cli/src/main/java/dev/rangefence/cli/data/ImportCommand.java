@@ -13,6 +13,7 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.RefusedException;
 import dev.rangefence.client.WriteException;
 import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.load.Loader;
@@ -215,7 +216,11 @@ public final class ImportCommand extends TargetedCommand {
     try (BulkWriter writer = BulkWriter.of(client())) {
       return input.read(
           entry -> {
-            if (counts.test(entry)) {
+            if (entry.key().equals(Fronted.MARK)) {
+              System.err.println(
+                  "left out line %d, the mark of fronted tables: 'rangefence front add' writes that"
+                      .formatted(entry.line()));
+            } else if (counts.test(entry)) {
               writer.put(
                   entry.key(),
                   entry.value(),

@@ -19,6 +19,7 @@ import dev.rangefence.core.internal.Causes;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.load.Contents;
+import dev.rangefence.load.KeyCensus;
 import dev.rangefence.load.Loader;
 import dev.rangefence.load.ReadBack;
 import dev.rangefence.load.Versions;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,11 @@ public final class Load {
   /** Calls {@link Load#piece} for the piece of this number. */
   public interface Filler {
     void fill(Load load, int piece) throws IOException;
+
+    /** Runs once every share's pieces are in. If it fails, the cluster stays closed. */
+    default void checkWhole(Load load) throws IOException {
+      // A piece that has positions of its own has been compared with all that is there.
+    }
   }
 
   /** Gives each key of one piece, once. */
@@ -120,7 +127,7 @@ public final class Load {
     try {
       plan.share().forEach(plan.pieces(), load.threads, piece -> filler.fill(load, piece));
       progress.finish();
-      return load.openIfWhole();
+      return load.openIfWhole(filler);
     } catch (CommandFailure explained) {
       throw explained;
     } catch (IOException | RuntimeException e) {
@@ -144,8 +151,8 @@ public final class Load {
     insist(() -> loader.begin(plan.formerNames()));
   }
 
-  private boolean openIfWhole() throws IOException {
-    List<Integer> left = insist(loader::openIfWhole);
+  private boolean openIfWhole(Filler filler) throws IOException {
+    List<Integer> left = insist(() -> loader.openIfWhole(() -> checkWhole(filler)));
     Share own = plan.share();
     List<Share> shares =
         left.stream()
@@ -162,6 +169,17 @@ public final class Load {
           "share %s is in. The cluster stays closed until these are: %s%n", own, shares);
     }
     return left.isEmpty();
+  }
+
+  private CompletableFuture<?> checkWhole(Filler filler) {
+    return CompletableFuture.runAsync(
+        () -> Uncheck.run(() -> filler.checkWhole(this)), Thread.ofPlatform().daemon()::start);
+  }
+
+  /** Scans the whole cluster, and fails if it has a key that {@code source} lacks. */
+  void requireOnly(KeyCensus source) {
+    ReadBack.requireOnly(client, Interval.ALL.divide(threads), source, ForkJoinPool.commonPool())
+        .join();
   }
 
   /**

@@ -232,11 +232,21 @@ public final class Loader {
 
   /** Yields the pieces that are not sealed. If there are none, the cluster is open. */
   public CompletableFuture<List<Integer>> openIfWhole() {
+    return openIfWhole(() -> completedFuture(null));
+  }
+
+  /** The same, but once every piece is sealed, it opens only if {@code lastCheck} succeeds. */
+  public CompletableFuture<List<Integer>> openIfWhole(Supplier<CompletableFuture<?>> lastCheck) {
     return ifWhole(first ->
-            replace(first, OTHER_MARKS, source)
+            lastCheck
+                .get()
+                .thenCompose(_ -> replace(first, OTHER_MARKS, source))
                 .thenCompose(_ ->
                     ifWhole(second ->
-                        hasSameSeals(first, second) ? markOpened(first, second) : openIfWhole())))
+                        (hasSameSeals(first, second)
+                                ? markOpened(first, second)
+                                : completedFuture(null))
+                            .thenCompose(_ -> openIfWhole(lastCheck)))))
         // The servers refuse this run's writes as soon as another has opened the cluster.
         .exceptionallyCompose(failure ->
             read(Loading.MARKS)
@@ -273,11 +283,11 @@ public final class Loader {
    * Uses the marks that any run has written between the two looks. All go at once, so that no
    * single group holds the fact. One is enough to settle it.
    */
-  private CompletableFuture<List<Integer>> markOpened(
+  private CompletableFuture<Void> markOpened(
       Map<Key, Versioned> first, Map<Key, Versioned> second) {
     List<Key> fresh =
         OTHER_MARKS.stream().filter(it -> numberOf(second, it) > numberOf(first, it)).toList();
-    return replace(second, fresh, Loading.OPENED).thenCompose(_ -> openIfWhole());
+    return replace(second, fresh, Loading.OPENED);
   }
 
   private CompletableFuture<List<Integer>> opened() {

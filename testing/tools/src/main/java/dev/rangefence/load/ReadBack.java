@@ -6,6 +6,7 @@ import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,6 +14,9 @@ import java.util.function.Predicate;
 
 /** Compares what storage holds with what a loader has written. */
 public final class ReadBack {
+  private static final String FOREIGN =
+      "the cluster has keys or values from some other source. " + Loader.ANEW;
+
   private final RangefenceClient client;
   private final Interval positions;
   private final Executor worker;
@@ -56,8 +60,25 @@ public final class ReadBack {
           }
           return found.sum().equals(written.sum())
               ? completedFuture(versions)
-              : Loader.stopForGood(
-                  "the cluster has keys or values from some other source. " + Loader.ANEW);
+              : Loader.stopForGood(FOREIGN);
+        });
+  }
+
+  /** Scans the intervals side by side, and fails if they hold a key that the source lacks. */
+  public static CompletableFuture<Void> requireOnly(
+      RangefenceClient client, List<Interval> intervals, KeyCensus source, Executor hashers) {
+    Predicate<Page> note =
+        page -> {
+          page.items().forEach(item -> source.addStored(item.key()));
+          return true;
+        };
+    return Loader.all(intervals.stream().map(it -> new ReadBack(client, it, hashers, note).whole))
+        .thenCompose(_ -> {
+          try {
+            return source.hasStranger() ? Loader.stopForGood(FOREIGN) : completedFuture(null);
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
         });
   }
 

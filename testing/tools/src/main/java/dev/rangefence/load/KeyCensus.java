@@ -1,0 +1,102 @@
+package dev.rangefence.load;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Raw;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.commons.codec.digest.DigestUtils;
+
+/**
+ * Tells whether storage has a key that a source lacks, where the source may give a key many times.
+ * It keeps 63 bits of each key's hash in temporary files, and sorts one file at a time. Keys may be
+ * added on any thread.
+ */
+public final class KeyCensus implements Closeable {
+  private static final int BUCKETS = 64;
+
+  /** The last bit of an entry. A stored key thus sorts right after the same key of the source. */
+  private static final long STORED = 1;
+
+  private record Bucket(FileChannel file, DataOutputStream out) {
+    long[] sorted() throws IOException {
+      out.flush();
+      long[] entries = new long[Math.toIntExact(file.size() / Long.BYTES)];
+      DataInputStream in =
+          new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
+      for (int i = 0; i < entries.length; i++) {
+        entries[i] = in.readLong();
+      }
+      Arrays.sort(entries);
+      return entries;
+    }
+  }
+
+  private final List<Bucket> buckets = new ArrayList<>();
+
+  public KeyCensus() throws IOException {
+    for (int i = 0; i < BUCKETS; i++) {
+      FileChannel file =
+          FileChannel.open(
+              Files.createTempFile("rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
+      buckets.add(
+          new Bucket(
+              file,
+              new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)))));
+    }
+  }
+
+  public void addFromSource(Key key) {
+    add(hashOf(key));
+  }
+
+  void addStored(Key key) {
+    add(hashOf(key) | STORED);
+  }
+
+  synchronized boolean hasStranger() throws IOException {
+    for (Bucket bucket : buckets) {
+      long[] entries = bucket.sorted();
+      for (int i = 0; i < entries.length; i++) {
+        if ((entries[i] & STORED) != 0 && (i == 0 || (entries[i - 1] | STORED) != entries[i])) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static long hashOf(Key key) {
+    return ByteBuffer.wrap(DigestUtils.sha256(Raw.array(key))).getLong() & ~STORED;
+  }
+
+  private synchronized void add(long entry) {
+    try {
+      buckets.get(Math.floorMod(entry >> 1, BUCKETS)).out().writeLong(entry);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Bucket bucket : buckets) {
+      bucket.file().close();
+    }
+  }
+}
