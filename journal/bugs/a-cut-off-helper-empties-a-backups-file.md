@@ -7,6 +7,6 @@ A first process in that state would delete the layers of a backup that a later r
 
 **Fix.** Layers and temporary files get random names, which earlier releases read too. Nobody deletes leftovers from a backup that has its manifest, and every file's size is checked before the manifest is written.
 
-**Left.** Two first processes that both believe they hold the folder's lock can still race between that check and the deletion. `restore --check` finds the damage.
+Two first processes could still race between that check and the deletion: see [the later fix](two-backups-race-in-one-folder.md).
 
 **Tests.** `PartCopierTest.aHelperThatHasLostItsLockEmptiesNoFinishedFile` and `aLeaderThatHasLostItsLockDeletesNone`.

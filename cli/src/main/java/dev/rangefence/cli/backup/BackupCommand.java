@@ -22,6 +22,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -96,22 +97,34 @@ public final class BackupCommand extends TargetedCommand {
   private void help(BackupFolder folder) throws IOException {
     Set<Long> tried = new HashSet<>();
     Duration waited = Duration.ZERO;
+    int joined = 0;
+    AtomicInteger copied = new AtomicInteger();
     while (waited.compareTo(timeout) <= 0) {
       int number = Files.exists(path) ? folder.numbers().stream().reduce(0, Math::max) : 0;
       ClusterView.Ticket ticket = folder.offeredView(number).orElse(null);
-      if (ticket != null && tried.add(ticket.id())) {
+      if (folder.isWhole(joined)) {
+        System.out.printf("copied %d parts of backup %d, which has ended%n", copied.get(), joined);
+        return;
+      } else if (ticket != null && tried.add(ticket.id())) {
+        joined = number;
         ClusterView view =
             ClusterView.join(target.access().network(), target.access().loop(), ticket);
         try (ViewCopy copy =
             new ViewCopy(folder, number, ticket, new PacedSource(view, bytesPerSecond))) {
+          copy.help(copied);
           System.out.printf(
               "copied %d parts of backup %d, which its first process will end%n",
-              copy.help(), number);
+              copied.get(), number);
           return;
         } catch (StorageAdminException | CompletionException e) {
           System.err.println(
               "waiting for a new instant, since " + StorageAdminException.in(e).why());
           waited = Duration.ZERO;
+        } catch (IOException e) {
+          // The leader deletes this one's files once it has withdrawn the view.
+          if (folder.offeredView(number).filter(it -> it.id() == ticket.id()).isPresent()) {
+            throw e;
+          }
         }
       }
       Waiting.sleep(LOOKING_PAUSE);

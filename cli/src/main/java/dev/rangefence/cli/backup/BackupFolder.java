@@ -30,7 +30,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbered backups, a folder each. A backup is whole once it has its manifest, which is written
@@ -42,6 +45,7 @@ final class BackupFolder {
   private static final String DRAFT = "draft.json";
   private static final String TICKET = "view.json";
   private static final String LOCK = "lock";
+  private static final String WRITER = "writer";
   private static final String UNDER_WAY = "under-way.lock";
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final ObjectMapper JSON =
@@ -54,8 +58,16 @@ final class BackupFolder {
 
   private final Path root;
 
+  /** What {@link #claim} wrote, if this came from there. */
+  private final @Nullable String writer;
+
   BackupFolder(Path root) {
+    this(root, null);
+  }
+
+  private BackupFolder(Path root, @Nullable String writer) {
     this.root = root;
+    this.writer = writer;
   }
 
   static MessageDigest newDigest() {
@@ -80,6 +92,36 @@ final class BackupFolder {
       throw new IOException("another backup is being written to " + root);
     }
     return lock;
+  }
+
+  /**
+   * Returns the folder for the one process that writes drafts and manifests, and fences off the one
+   * before it, which may run on after a network's file system has taken its lock away.
+   *
+   * <p>A writer checks its claim between making a temporary file and renaming it, and the next one
+   * deletes those files before it reads anything. So no draft or manifest appears after that. It
+   * also checks between listing leftovers and deleting them, and spares what its draft names. So it
+   * deletes nothing that the next one has written or builds on.
+   */
+  BackupFolder claim() throws IOException {
+    String id = UUID.randomUUID().toString();
+    Files.writeString(root.resolve(WRITER), id, CREATE, WRITE); // In place: the disk may be full.
+    for (int number : numbers()) {
+      if (!isWhole(number)) {
+        for (Path file : Folders.list(folderOf(number))) {
+          if (file.toString().endsWith(".new")) {
+            Files.deleteIfExists(file);
+          }
+        }
+      }
+    }
+    return new BackupFolder(root, id);
+  }
+
+  private void requireClaim() throws IOException {
+    if (writer != null && !writer.equals(Files.readString(root.resolve(WRITER)))) {
+      throw new IOException("another process has finished or taken over the backup in " + root);
+    }
   }
 
   /** Has {@link #isUnderWay} say so in other processes, until the result is closed. */
@@ -215,7 +257,7 @@ final class BackupFolder {
     Files.deleteIfExists(folderOf(number).resolve(DRAFT));
   }
 
-  /** Deletes the layers of an unfinished backup that {@code manifest} does not name. */
+  /** Deletes an unfinished backup's layers that neither {@code manifest} nor its draft names. */
   void deleteLeftovers(int number, Manifest manifest) throws IOException {
     if (!Files.exists(folderOf(number))) {
       return;
@@ -223,14 +265,24 @@ final class BackupFolder {
       throw new IOException("another process has finished backup " + number + " in " + root);
     }
     List<Path> needed =
-        manifest.layers().stream()
+        Stream.concat(manifest.layers().stream(), layersOfDraft(number).stream())
             .flatMap(layer -> List.of(layer.keys(), layer.values()).stream())
             .map(file -> root.resolve(file.file()))
             .toList();
-    for (Path file : Folders.list(folderOf(number))) {
+    List<Path> files = Folders.list(folderOf(number));
+    requireClaim();
+    for (Path file : files) {
       if (file.toString().matches(".*\\.(keys|values|part|new)") && !needed.contains(file)) {
         Files.deleteIfExists(file);
       }
+    }
+  }
+
+  private List<Manifest.Layer> layersOfDraft(int number) throws IOException {
+    try {
+      return draft(number).map(Manifest::layers).orElse(List.of());
+    } catch (DamagedBackup _) {
+      return List.of(); // No run builds on it.
     }
   }
 
@@ -312,6 +364,7 @@ final class BackupFolder {
     Path next = folder.resolve(name + "." + RANDOM.nextLong(Long.MAX_VALUE) + ".new");
     Folders.sync(Files.write(next, JSON.writeValueAsBytes(content)));
     Folders.sync(folder); // The layers' names must last before anything refers to them.
+    requireClaim();
     Folders.rename(next, folder.resolve(name));
   }
 }

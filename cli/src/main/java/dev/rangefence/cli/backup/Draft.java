@@ -23,7 +23,7 @@ final class Draft {
 
   /** Is the next backup in {@code folder}, or takes up the last if that is not whole. */
   Draft(BackupFolder folder, String cluster) throws IOException {
-    this.folder = folder;
+    this.folder = folder.claim();
     this.cluster = cluster;
     folder.requireToBelongTo(cluster);
     List<Integer> numbers = folder.numbers();
@@ -77,6 +77,7 @@ final class Draft {
     folder.withdrawView(number); // Of a run that was killed.
     folder.deleteLeftovers(number, unfinished()); // They may have filled the disk.
     folder.saveDraft(number, unfinished());
+    folder.deleteLeftovers(number, unfinished()); // Those that only the former draft named.
   }
 
   synchronized Part part(int index) {

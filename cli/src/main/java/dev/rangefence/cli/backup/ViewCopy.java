@@ -3,6 +3,10 @@ package dev.rangefence.cli.backup;
 import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cli.data.Share;
+import dev.rangefence.core.Key;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Page;
+import dev.rangefence.store.Stored;
 import dev.rangefence.store.backup.ClusterView;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  * the draft and the manifest. Others may <em>help</em>. All leave a note of each part, for the
  * leader and for the next run.
  *
- * <p>Whoever copies a part holds its file lock, which ends with the process. So the leader takes
- * over from a helper that has died, with no timer. A note names its view, so no part of another
- * instant can get into the manifest.
+ * <p>Whoever copies a part holds its file lock, so that others take the free parts first. The
+ * leader then copies the locked ones too, each until its helper's note appears. So it waits for no
+ * helper, dead or paused. A note names its view, so no part of another instant can get into the
+ * manifest.
  */
 final class ViewCopy implements Closeable {
   private static final int MAX_THREADS = 64;
@@ -53,17 +59,20 @@ final class ViewCopy implements Closeable {
         if (tryLock(index) == null) {
           taken.add(index);
         } else {
-          finish(draft, index);
+          finish(draft, index, source);
         }
       });
       if (!taken.isEmpty()) {
-        System.err.println("waiting for up to " + taken.size() + " parts of other processes");
+        System.err.println("helping with up to " + taken.size() + " parts of other processes");
       }
       forEachPart(index -> {
         if (taken.contains(index)) {
-          locks.lock(index, 1, false);
           progress.leaveToOthers(-1.0 / PARTS);
-          finish(draft, index);
+          try {
+            finish(draft, index, new UntilNoted(index));
+          } catch (Noted _) {
+            finish(draft, index, source);
+          }
         }
       });
       progress.finish();
@@ -76,11 +85,11 @@ final class ViewCopy implements Closeable {
   }
 
   /** The leader keeps each lock, so that no helper copies the part again. */
-  private void finish(Draft draft, int index) throws IOException {
+  private void finish(Draft draft, int index, PartCopier.Source from) throws IOException {
     if (adopt(draft, index)) {
       progress.leaveToOthers(1.0 / PARTS);
     } else {
-      Part part = copy(index, draft.part(index));
+      Part part = copy(from, index, draft.part(index));
       if (!part.equals(draft.part(index))) {
         folder.savePart(number, ticket.id(), index, part);
       }
@@ -96,14 +105,13 @@ final class ViewCopy implements Closeable {
     return copied.isPresent();
   }
 
-  /** Copies the parts that nobody else has begun, and returns how many those were. */
-  int help() throws IOException {
+  /** Copies the parts that nobody else has begun, and counts them in {@code copied}. */
+  void help(AtomicInteger copied) throws IOException {
     List<Part> earlier = folder.draft(number).orElse(Manifest.empty("")).parts();
-    AtomicInteger copied = new AtomicInteger();
     forEachPart(index -> {
       try (FileLock lock = tryLock(index)) {
         if (lock != null && isWanted(index)) {
-          folder.savePart(number, ticket.id(), index, copy(index, earlier.get(index)));
+          folder.savePart(number, ticket.id(), index, copy(source, index, earlier.get(index)));
           copied.incrementAndGet();
         } else if (lock != null) {
           progress.leaveToOthers(1.0 / PARTS);
@@ -111,7 +119,6 @@ final class ViewCopy implements Closeable {
       }
     });
     progress.finish();
-    return copied.get();
   }
 
   private boolean isWanted(int index) throws IOException {
@@ -127,14 +134,43 @@ final class ViewCopy implements Closeable {
     return lock;
   }
 
-  private Part copy(int index, Part earlier) throws IOException {
-    return new PartCopier(source, folder, number, index, progress).copyOver(earlier);
+  private Part copy(PartCopier.Source from, int index, Part earlier) throws IOException {
+    return new PartCopier(from, folder, number, index, progress).copyOver(earlier);
   }
 
   private void forEachPart(Share.Job job) throws IOException {
     long groups = ticket.tablets().stream().map(ClusterView.Tablet::group).distinct().count();
     Share.ALL.forEach(
         PARTS, Math.clamp(2 * PacedSource.READS_PER_GROUP * groups, 1, MAX_THREADS), job);
+  }
+
+  /** Ends the leader's copy of a part that a helper has finished first. */
+  private static final class Noted extends RuntimeException {}
+
+  /** Storage, for as long as a part has no note. */
+  private final class UntilNoted implements PartCopier.Source {
+    private final int index;
+
+    UntilNoted(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public Page keys(Cursor cursor) {
+      return unlessNoted().keys(cursor);
+    }
+
+    @Override
+    public List<Stored> values(List<Key> keys) {
+      return unlessNoted().values(keys);
+    }
+
+    private PartCopier.Source unlessNoted() {
+      if (Uncheck.get(() -> folder.savedPart(number, ticket.id(), index)).isPresent()) {
+        throw new Noted();
+      }
+      return source;
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.rangefence.cli.data.Scan;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
+import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.Churner;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
@@ -97,7 +98,12 @@ final class BackupIT {
         Churner _ = Churner.start(cluster.access(), 500, 1, _ -> {})) {
       load.start();
       Runnable lap = () -> RING.forEach(key -> load.put(load.clients().getFirst(), key).join());
-      lap.run();
+      for (Key key : RING) {
+        // A backup must have the key only if a write of it has been acknowledged.
+        Eventually.passes(() ->
+            assertThat(load.put(load.clients().getFirst(), key).join())
+                .isInstanceOf(WriteOutcome.Committed.class));
+      }
       Runnable writeInTurn =
           () -> {
             while (running.get()) {

@@ -21,9 +21,13 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartCopierTest {
   private static final List<Key> KEYS =
@@ -193,6 +197,80 @@ class PartCopierTest {
 
     assertThatThrownBy(() -> cutOff.finish("earlier")).hasMessageContaining("has finished");
     assertThatThrownBy(cutOff::begin).hasMessageContaining("has finished");
+    assertThat(copy()).isZero();
+  }
+
+  @Test
+  void alsoWhileItsSuccessorIsStillAtWork() throws IOException {
+    Draft cutOff = new Draft(folder, "cluster");
+    Draft next = new Draft(folder, "cluster");
+    next.replace(0, part);
+
+    assertThatThrownBy(cutOff::begin).hasMessageContaining("taken over");
+    assertThatThrownBy(() -> cutOff.finish("earlier")).hasMessageContaining("taken over");
+    next.finish("later");
+    assertThat(copy()).isZero();
+  }
+
+  @Test
+  void norCanItRenameAManifestThatItHadReady() throws IOException {
+    Path layer = folder.resolve(part.layers().getFirst().keys().file());
+    Path ready = Files.createFile(layer.resolveSibling("manifest.json.1.new"));
+
+    assertThat(new Draft(folder, "cluster").number).isEqualTo(1);
+
+    assertThat(ready).doesNotExist();
+  }
+
+  @Test
+  void norDeleteWhatItsSuccessorFindsInTheDraft() throws IOException {
+    Draft cutOff = new Draft(folder, "cluster");
+    cutOff.replace(0, part);
+    cutOff.begin();
+
+    cutOff.folder.deleteLeftovers(1, Manifest.empty("cluster"));
+
+    assertThatTheNextRunFetchesNothing();
+  }
+
+  /** A process holds the part's lock. If it wakes, it does so during the leader's first read. */
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPausedHelperHoldsNoBackupUp(boolean wakes) throws IOException {
+    Draft draft = new Draft(folder, "cluster");
+    PartCopier.Source whole =
+        new PartCopier.Source() {
+          @Override
+          public Page keys(Cursor cursor) {
+            if (!Manifest.PARTS.getFirst().contains(cursor.interval().first())) {
+              return new Page(List.of(), null);
+            } else if (wakes) {
+              Uncheck.run(() -> folder.savePart(1, VIEW.id(), 0, part));
+            }
+            return source.keys(cursor);
+          }
+
+          @Override
+          public List<Stored> values(List<Key> keys) {
+            return source.values(keys);
+          }
+        };
+    fetched = 0;
+    String hold =
+        "import fcntl, sys; f = open(sys.argv[1], 'w'); fcntl.lockf(f, fcntl.LOCK_EX, 1);"
+            + " input('held\\n')";
+    Process helper = new ProcessBuilder("python3", "-c", hold, folder + "/parts.lock").start();
+    try (ViewCopy copy = new ViewCopy(folder, 1, VIEW, whole)) {
+      assertThat(helper.inputReader().readLine()).isEqualTo("held");
+
+      copy.lead(draft);
+    } finally {
+      helper.destroy();
+    }
+
+    assertThat(fetched).isEqualTo(wakes ? 0 : KEYS.size());
+    part = draft.finish("now").parts().getFirst();
     assertThat(copy()).isZero();
   }
 
