@@ -14,6 +14,11 @@
       <source>${project.basedir}/../cli/target/lib/server-jar.txt</source>
       <outputDirectory>lib</outputDirectory>
     </file>
+    <file>
+      <source>${project.basedir}/../deploy/roll</source>
+      <outputDirectory>deploy</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
   </files>
 
   <dependencySets>

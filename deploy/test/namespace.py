@@ -1,4 +1,4 @@
-"""Does with a chart's manifests what Kubernetes would, as far as the chart relies on it."""
+"""Does with a chart's manifests what Kubernetes and deploy/roll would, as far as it matters."""
 
 import itertools
 import random
@@ -25,7 +25,7 @@ class Namespace:
     def apply(self, manifests: list[Manifest]) -> None:
         """Returns once all is ready or done. Each set and job goes at its own pace."""
         self.services = [it for it in manifests if it["kind"] == "Service"]
-        work = {"StatefulSet": self.roll, "Job": self.complete}
+        work = {"StatefulSet": self.roll, "Deployment": self.roll, "Job": self.complete}
         with ThreadPoolExecutor(len(manifests)) as pool:
             tasks = [pool.submit(work[it["kind"]], it) for it in manifests if it["kind"] in work]
         for task in tasks:
@@ -37,9 +37,12 @@ class Namespace:
         zones = dict(zip(names, itertools.cycle("abc")))
         for name in names:
             if name not in self.pods:
-                self.subdomains[name] = spec["serviceName"]
+                self.subdomains[name] = spec.get("serviceName", "")
                 self.start(spec["template"], name, zones[name])
-                if spec.get("podManagementPolicy") != "Parallel":
+                if (
+                    manifest["kind"] == "StatefulSet"
+                    and spec.get("podManagementPolicy") != "Parallel"
+                ):
                     self.await_ready(name)
         for name in names:
             self.await_ready(name)

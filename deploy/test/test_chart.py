@@ -38,6 +38,10 @@ def of_kind(kind: str, manifests: list[Manifest]) -> dict[str, Manifest]:
     return {it["metadata"]["name"]: it["spec"] for it in manifests if it["kind"] == kind}
 
 
+def of_roles(manifests: list[Manifest]) -> dict[str, Manifest]:
+    return of_kind("StatefulSet", manifests) | of_kind("Deployment", manifests)
+
+
 @contextlib.contextmanager
 def under_load(namespace: Namespace) -> Iterator[None]:
     """The Java client, on a default JVM, must lose no read. Then each gateway must answer."""
@@ -99,14 +103,13 @@ class TestRendering:
         with pytest.raises(ValueError, match="the chart creates no cluster"):
             render(create=True)
 
-    @pytest.mark.xfail(strict=True, reason="Kubernetes rolls such a set whatever other pod is down")
     def test_an_upgrade_takes_no_second_node_with_a_disk_away(self) -> None:
         sets = of_kind("StatefulSet", render())
         for spec in sets["shop-controller"], sets["shop-storage"]:
             rolls = spec.get("updateStrategy", {}).get("type") != "OnDelete"
             assert not (rolls and spec.get("podManagementPolicy") == "Parallel")
 
-    @pytest.mark.xfail(strict=True, reason="the size is in a field that Kubernetes keeps fixed")
+    @pytest.mark.xfail(strict=True, reason="with no cluster to ask, the first size is not known")
     def test_a_larger_disk_changes_nothing_that_an_upgrade_may_not(self) -> None:
         before = of_kind("StatefulSet", render())["shop-storage"]
         after = of_kind("StatefulSet", render("--is-upgrade", storage={"disk": "200Gi"}))
@@ -114,12 +117,11 @@ class TestRendering:
             "volumeClaimTemplates"
         )
 
-    @pytest.mark.xfail(strict=True, reason="a StatefulSet waits for an unreachable pod to end")
     def test_a_node_without_a_disk_is_replaced_if_its_machine_is_unreachable(self) -> None:
         assert {"shop-cache", "shop-gateway"} <= of_kind("Deployment", render()).keys()
 
     def test_a_gateway_listens_on_while_its_service_drops_it(self) -> None:
-        pod = of_kind("StatefulSet", render())["shop-gateway"]["template"]["spec"]
+        pod = of_roles(render())["shop-gateway"]["template"]["spec"]
         seconds = pod["containers"][0]["lifecycle"]["preStop"]["sleep"]["seconds"]
         assert 0 < seconds < pod["terminationGracePeriodSeconds"]
 
@@ -127,12 +129,12 @@ class TestRendering:
         manifests = render()
         assert of_kind("PodDisruptionBudget", manifests) == {
             name: {"maxUnavailable": 1, "selector": spec["selector"]}
-            for name, spec in of_kind("StatefulSet", manifests).items()
+            for name, spec in of_roles(manifests).items()
         }
 
     def test_more_nodes_restart_none(self) -> None:
-        grown = of_kind("StatefulSet", render(storage={"replicas": 9}, cache={"replicas": 9}))
-        for name, spec in of_kind("StatefulSet", render()).items():
+        grown = of_roles(render(storage={"replicas": 9}, cache={"replicas": 9}))
+        for name, spec in of_roles(render()).items():
             assert grown[name]["template"] == spec["template"]
 
     def test_the_alerts_are_the_shipped_ones(self) -> None:
@@ -141,7 +143,7 @@ class TestRendering:
 
     def test_settings_stay_as_they_were_written(self) -> None:
         settings = {"ranges": 1000000, "sharder": False, "debug-log": 'a: "$(POD_IP)'}
-        sets = of_kind("StatefulSet", render(controller={"settings": settings}))
+        sets = of_roles(render(controller={"settings": settings}))
         assert sets["shop-controller"]["template"]["spec"]["containers"][0]["args"][1:] == [
             '--debug-log=a: "$$(POD_IP)',
             "--ranges=1000000",
@@ -149,7 +151,7 @@ class TestRendering:
         ]
 
     def test_only_cache_servers_get_the_fronted_database(self) -> None:
-        sets = of_kind("StatefulSet", render(front={"enabled": True}))
+        sets = of_roles(render(front={"enabled": True}))
         assert [name for name, spec in sets.items() if "shop-front" in str(spec)] == ["shop-cache"]
         assert {
             "name": "RANGEFENCE_FRONT",

@@ -153,6 +153,7 @@ def charts(build_last_release: str) -> list[Job]:
         "storage-nodes": f"{CHART_TESTS} roll_on_storage_nodes",
         "postgres": f"{CHART_TESTS} roll_on_postgres",
         "upgrade": f"LAST_RELEASE=$({build_last_release}) {CHART_TESTS} test_upgrade",
+        "control-plane": f"LAST_RELEASE=$({build_last_release}) {CHART_TESTS} on_control_plane",
     }
     return [Job(f"chart/{name}", shell(it), cores=4, needs=PYTHON) for name, it in scripts.items()]
 

@@ -14,16 +14,29 @@
 {{- $hasDatabase := and $database (ne $role "gateway") }}
 {{- $fronts := and $.Values.front.enabled (eq $role "cache") }}
 {{- $labels := set (include "rangefence.labels" $ | fromYaml) "app.kubernetes.io/component" $role | toJson }}
+{{- $set := lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
+{{- if and $set (not $hasDisk) (not (dig "metadata" "annotations" "helm.sh/resource-policy" "" $set)) }}
+{{- fail (printf "this upgrade would stop all cache servers and gateways at once. First run `deploy/roll %s %s`" $.Release.Namespace $.Release.Name) }}
+{{- end }}
 ---
 apiVersion: apps/v1
-kind: StatefulSet
+kind: {{ ternary "StatefulSet" "Deployment" $hasDisk }}
 metadata:
   name: {{ $name }}
   labels: {{ $labels }}
+  {{- if $hasDisk }}
+  annotations: {disk: {{ $own.disk | quote }}} # deploy/roll gives each claim this size.
+  {{- end }}
 spec:
-  serviceName: {{ $.Release.Name }}-nodes
   replicas: {{ $own.replicas }}
+  {{- if $hasDisk }}
+  serviceName: {{ $.Release.Name }}-nodes
   podManagementPolicy: Parallel # No node is ready until most of its peers run.
+  # Kubernetes would replace a pod while another is down, so deploy/roll does it.
+  updateStrategy: {type: OnDelete}
+  {{- else }}
+  strategy: {rollingUpdate: {maxSurge: 0, maxUnavailable: 1}}
+  {{- end }}
   selector: {matchLabels: {{ $labels }}}
   template:
     metadata:
@@ -136,7 +149,11 @@ spec:
         {{- with $own.storageClass }}
         storageClassName: {{ quote . }}
         {{- end }}
+        {{- if $set }}{{/* Kubernetes refuses any change to it. */}}
+        resources: {{ (first $set.spec.volumeClaimTemplates).spec.resources | toJson }}
+        {{- else }}
         resources: {requests: {storage: {{ $own.disk | quote }}}}
+        {{- end }}
   {{- end }}
 ---
 apiVersion: policy/v1

@@ -1,0 +1,105 @@
+import contextlib
+import json
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from control_plane import ControlPlane, Release, is_ready, until
+
+PODS = 11
+
+
+@pytest.fixture(scope="module")
+def plane(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ControlPlane]:
+    with contextlib.closing(ControlPlane(tmp_path_factory.mktemp("plane"))) as made:
+        made.start()
+        yield made
+
+
+@pytest.fixture
+def release(plane: ControlPlane) -> Release:
+    made = Release(plane)
+    made.helm("install", "--set=image=first")
+    made.start_pods(PODS)
+    return made
+
+
+def finish(release: Release, roll: subprocess.Popen[str], **least_ready: int) -> None:
+    """Starts each new pod, and checks how many of each role are ready meanwhile."""
+
+    def step() -> bool:
+        ended = roll.poll() is not None
+        for role, least in least_ready.items():
+            pods = release.get("pods", role)
+            assert sum(map(is_ready, pods.values())) >= least, role
+            for name, pod in pods.items():
+                if pod["status"]["phase"] == "Pending":
+                    release.set_ready(name)
+        return ended
+
+    until(step)
+    assert roll.returncode == 0, release.output_of_roll()
+
+
+def images(release: Release, role: str) -> list[str]:
+    return [pod["spec"]["containers"][0]["image"] for pod in release.get("pods", role).values()]
+
+
+@pytest.mark.parametrize("role", ["controller", "storage"])
+def test_no_second_node_with_a_disk_is_taken_away(release: Release, role: str) -> None:
+    release.set_ready(f"shop-{role}-1", ready=False)
+    budget = f"shop-{role}"
+    until(lambda: release.get("pdb")[budget]["status"]["currentHealthy"] == 2)
+
+    release.helm("upgrade", "--reuse-values", f"--set={role}.image=next")
+    roll = release.roll()
+    until(lambda: "1 are up to date" in release.output_of_roll())
+
+    assert images(release, role) == ["first", "next", "first"]
+    finish(release, roll, **{role: 2})
+    assert images(release, role) == ["next"] * 3
+
+
+def test_a_larger_disk_reaches_every_claim(release: Release) -> None:
+    growing = {"apiVersion": "storage.k8s.io/v1", "kind": "StorageClass", "provisioner": "none"}
+    growing |= {"metadata": {"name": "growing"}, "allowVolumeExpansion": True}
+    release.call("kubectl", "create", "-f", "-", text=json.dumps(growing))
+    for claim in release.get("pvc"):
+        release.patch(f"pvc/{claim}", spec={"storageClassName": "growing"})
+        release.patch(f"pvc/{claim}", status={"phase": "Bound"})
+
+    release.helm("upgrade", "--reuse-values", "--set=storage.disk=200Gi")
+    finish(release, release.roll(), storage=3)
+
+    sizes = [it["spec"]["resources"]["requests"]["storage"] for it in release.get("pvc").values()]
+    assert sizes == ["10Gi"] * 3 + ["200Gi"] * 3
+
+
+@pytest.mark.parametrize("role", ["cache", "gateway"])
+def test_a_pod_without_a_disk_is_replaced_though_it_never_ends(release: Release, role: str) -> None:
+    """The finalizer stands for the kubelet of a machine that is unreachable."""
+    before = release.get("pods", role)
+    release.patch(f"pod/{min(before)}", metadata={"finalizers": ["test.example/unreachable"]})
+
+    release.call("kubectl", "delete", "pod", min(before), "--wait=false")
+
+    until(lambda: release.get("pods", role).keys() > before.keys())
+
+
+def test_the_last_chart_gives_way_one_pod_at_a_time(plane: ControlPlane) -> None:
+    release = Release(plane)
+    release.helm("install", chart=Path(os.environ["LAST_RELEASE"]) / "deploy/chart")
+    release.start_pods(PODS)
+    upgrade = "upgrade", "--reuse-values", "--set=controller.image=next"
+    with pytest.raises(ValueError, match="First run `deploy/roll"):
+        release.helm(*upgrade)
+
+    finish(release, release.roll(), controller=3, storage=3, cache=3, gateway=2)
+    release.helm(*upgrade)
+    roll = release.roll()
+    finish(release, roll, controller=2, storage=2, cache=2, gateway=1)
+
+    assert images(release, "controller") == ["next"] * 3
+    assert release.get("statefulsets").keys() == {"shop-controller", "shop-storage"}
