@@ -46,3 +46,18 @@ That server sees a database that nobody follows, and no controller: just what it
 **Tests.** `PromotionsTest.aStandbyThatIsNeitherAwaitedNorNamedStopsSuchAServer` and `withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt`, and `BUG_UNNAMED_STANDBY_IGNORED` in the model.
 
 **Cost.** With one host in the address and an asynchronous standby, an outage of all controllers stops the cluster. With one host, a cut-off server that has lost its ranges answers no reads from the database.
+
+## A second look at `accept-loss`
+
+A server must stop, or be stopped. We went through who could make it.
+
+| Who | Why not |
+|---|---|
+| The controllers, by a message | The server is cut off from them |
+| The controllers, by a fence in the former database | If they reach it by a named host, it has the commits, so they use it and nothing is given up. The case arises only when they cannot |
+| The server, by asking the successor | It does, if the address names that host. A name that was moved may still lead to the former host on its side of the cut |
+| The server, by a timer | It sees what it sees in an outage of all controllers. So every such outage would stop all reads on PostgreSQL, which are promised to go on |
+| `accept-loss`, by waiting for the server | A dead server never reports, and looks like a cut-off one. The cluster would stay out for good |
+
+The cluster already takes the last way by default, and `accept-loss` is the operator's word that the former database is stopped.
+`PromotionsTest.aServerThatIsCutOffStopsOnceTheClusterGoesOnFromABackup` stays marked.

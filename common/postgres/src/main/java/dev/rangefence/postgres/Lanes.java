@@ -1,6 +1,5 @@
 package dev.rangefence.postgres;
 
-import dev.rangefence.store.HolderId;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.postgres.Changes.Committed;
@@ -9,6 +8,7 @@ import dev.rangefence.postgres.Changes.Run;
 import dev.rangefence.postgres.Lookups.Listing;
 import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;

@@ -1,17 +1,17 @@
 package dev.rangefence.postgres;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
-import static java.util.stream.Collectors.joining;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Sighting;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 

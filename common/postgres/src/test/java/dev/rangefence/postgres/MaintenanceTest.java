@@ -5,6 +5,7 @@ import static dev.rangefence.postgres.Node.TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.history.Sighting;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the people who run a database do to it, none of which is damage. */
 @Timeout(120)
@@ -60,8 +62,41 @@ class MaintenanceTest {
     }
   }
 
+  /** A transaction holds the command's locks for as long as a large table would. */
   @Test
-  void oneThatIsDroppedIsMissingAndNobodyIsToldToDropMore() {
+  @ExpectedToFail("PostgreSQL lets no query past their locks")
+  void aMissIsAnsweredDuringMaintenanceThatLocks() throws SQLException {
+    try (Connection connection = Connections.to(server.url(), null).connectTo(0);
+        Statement maintenance = connection.createStatement()) {
+      maintenance.execute("begin; reindex table rangefence.objects");
+
+      assertThat(node.read("door")).isEqualTo("granted");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("it passes every row version that PostgreSQL keeps for the transaction")
+  void aLongTransactionAddsNothingToAListingsWork() throws SQLException {
+    try (Connection connection = Connections.to(server.url(), null).connectTo(0);
+        Statement report = connection.createStatement()) {
+      report.execute("begin isolation level repeatable read; select from rangefence.objects");
+      for (int sequence = 2; sequence < 100; sequence++) {
+        node.write("door", sequence, "granted " + sequence);
+      }
+
+      String entriesPassed =
+          server.sql(
+              """
+              select pg_stat_get_xact_tuples_returned('rangefence.keys_by_head'::regclass) - count(*)
+              from rangefence.list(%d, 'a', 'z', 10)
+              """
+                  .formatted(Key.of("door").position()));
+      assertThat(entriesPassed).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void anIndexThatIsDroppedIsMissingAndNobodyIsToldToDropMore() {
     server.sql("drop index rangefence.tombstones");
 
     assertThat(node.look().objection(node.store.gate().mark()))

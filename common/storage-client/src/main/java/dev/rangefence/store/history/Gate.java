@@ -1,11 +1,11 @@
 package dev.rangefence.store.history;
 
-import java.util.function.Supplier;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.StoreUnavailable;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Stands between one process and the database, and keeps the mark of all that the process has
