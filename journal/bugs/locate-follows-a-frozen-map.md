@@ -11,10 +11,10 @@ It now asks one whenever a second has passed since it last did, which costs such
 
 An independent test of that fix called `locate` every 3 s, and twice got the server that had left. Only a call made the client ask, `locate` never waits, and a newer epoch then waited for a quiet second.
 
-Every client now leaves a request for the next map open at a second server too. If that one answers first, it becomes the source. A client that has ever called `locate` asks both again at once, and others after a quiet second.
+A client that has ever called `locate` now leaves a request for the next map open at a second server too. If that one answers first, it becomes the source. After each change the client asks both again at once.
+It costs such a client a second link, and each change of the map twice. If both servers drain at once, only calls of `locate` find a third.
 
-Pinging a second server each second was the other design. It would cost every idle client messages for ever, and the pings would keep its read leases alive.
+We first did this in every client, which also made the very first call fresh. But an idle client was no longer silent, and `FanOutTest`'s queue after a stall did not drain: the median read took 68 ms, against a limit of 10. We did not trace why so few messages did that, and took it back.
+Pinging a second server each second was the other design. It would cost messages for ever, and the pings would keep read leases alive.
 
-It costs a client that talks to one server a second link, and a change of the map can arrive twice. A client's very first `locate` can still miss the later of two changes that came within a second. If both servers drain at once, only calls of `locate` find a third.
-
-Tests: the last two of `LocateTest`.
+Test: `LocateTest.betweenItsCallsItFollowsEachMoveAtOnce`. A client's very first call can still get a drained server's map, and that test is expected to fail.

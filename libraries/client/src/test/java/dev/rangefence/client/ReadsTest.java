@@ -282,13 +282,12 @@ class ReadsTest {
   }
 
   @Test
-  void anIdleClientOnlyLeavesOneRequestForTheMapAtASecondServer() {
+  void anIdleClientSendsNothing() {
     read(X);
     cluster.heard.clear();
     world.runFor(ofSeconds(60));
 
-    assertThat(cluster.heard(Request.class))
-        .containsExactly(new Request.Ping(), new Request.AwaitMap(1));
+    assertThat(cluster.heard).isEmpty();
   }
 
   @Test

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * talks to are all dead or behind. The map is only ever a hint: servers check their own right.
  *
  * <p>A source that has drained or is cut off gets no more maps, and a client that makes no calls
- * would not notice. So a request also stays open at a second server, the <em>witness</em>.
+ * would not notice. So one that locates keys also keeps a request open at a <em>witness</em>.
  */
 final class MapFollower {
   /** A map that no server catches up with is from before the whole cluster was restored. */
@@ -140,6 +140,7 @@ final class MapFollower {
       return;
     }
     locating = true;
+    askWitness();
     if (source == null || source.problem() != null) {
       search();
     } else {
@@ -169,7 +170,7 @@ final class MapFollower {
   }
 
   private void askWitness() {
-    witness = running && source != null ? otherThan(source, firstChoice) : null;
+    witness = locating && running && source != null ? otherThan(source, firstChoice) : null;
     if (witness != null) {
       witness.awaitMap(map.epoch());
     }
@@ -252,7 +253,6 @@ final class MapFollower {
             () -> {
               quiet = Timer.NONE;
               awaitMap();
-              askWitness();
             });
   }
 
@@ -265,9 +265,7 @@ final class MapFollower {
     if (locating || quiet.equals(Timer.NONE)) {
       awaitMap();
     }
-    if (locating) {
-      askWitness();
-    }
+    askWitness();
     awaitMapOnceQuiet();
     if (map.epoch() > before.epoch()) {
       if (!update.joined().isEmpty() || !update.left().isEmpty()) {
