@@ -11,6 +11,14 @@ create function instance() returns bigint language sql stable
   return hashtextextended(pg_relation_filepath('rangefence_front.state'),
     (extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint) & 4611686018427387903;
 
+-- It also changes with each change to the database's name. A copy that is renamed into place must outwait
+-- the leases of the one that it replaces, whatever it knows of its own.
+create function place() returns bigint language plpgsql stable set search_path from current as $$
+begin
+  return hashtextextended((select max(xmin::text) from pg_database where datname = current_database()), instance())
+    & 4611686018427387903;
+end $$;
+
 -- What the relay recorded when it last opened a generation: an id, its cluster, shape and kept names.
 -- That is a function's text, which no snapshot hides and no restore of data sets back.
 create function opening() returns text language sql volatile
@@ -32,7 +40,7 @@ create function naps() returns int language sql immutable return 46;
 create function state() returns bigint language sql volatile
   return coalesce(pg_sequence_last_value('rangefence_front.state'), 0);
 create function closed() returns bigint language sql volatile
-  return -1 - (hashtextextended(opening(), instance()) & 4611686018427387903);
+  return -1 - (hashtextextended(opening(), place()) & 4611686018427387903);
 
 -- Ends the generation, and returns true once every lease from before the call has run out.
 -- With spare_open, it returns false at once if it finds a generation open.

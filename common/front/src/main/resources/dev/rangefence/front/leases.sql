@@ -90,7 +90,6 @@ declare
   secret bigint;
 begin
   keepable := array_fill(0, array[cardinality(keys)]);
-  perform lock_tables(keys);
   begin
     lock table all_keys in share mode nowait;
     generation := generation(state());

@@ -2,7 +2,7 @@
 
 -- A read starts again if DDL commits during it. So it first waits for DDL that is under way, and has later
 -- DDL wait, as a query does. Locks on all partitions could fill the database's table of locks.
-create function lock_tables(keys text[]) returns void language plpgsql set search_path from current as $$
+create function hold_tables(keys text[]) returns void language plpgsql set search_path from current as $$
 declare
   f fronted;
 begin
@@ -10,6 +10,9 @@ begin
     execute format('lock table only %s in access share mode', table_of(f));
   end loop;
 end $$;
+
+-- Servers call it before read(), since they also read through format 1, which needs that.
+create function lock_tables(keys text[]) returns void language sql as '';
 
 -- A key has one spelling, which is the one that a writer drops.
 create function is_spelled(part text, kind text, is_last boolean) returns boolean language sql immutable
@@ -148,9 +151,15 @@ begin
       or pg_current_xact_id_if_assigned() is not null then
     raise invalid_parameter_value using message = 'a read needs the primary, and a fresh transaction at read committed';
   end if;
-  once := read_once(keys);
-  changed := (select min(table_of(named(s.name))) from jsonb_each_text(once.stamps) s(name, stamp)
-    where (layout(named(s.name))).stamp <> s.stamp);
+  -- The locks go before any row is sent, since a server that is paused takes none.
+  begin
+    perform hold_tables(keys);
+    once := read_once(keys);
+    changed := (select min(table_of(named(s.name))) from jsonb_each_text(once.stamps) s(name, stamp)
+      where (layout(named(s.name))).stamp <> s.stamp);
+    raise sqlstate 'RF999';
+  exception when sqlstate 'RF999' then null;
+  end;
   if changed is not null then
     raise serialization_failure using message = format('%s changed during the read', changed);
   end if;

@@ -20,7 +20,7 @@ create index tripwire on no_rows(id);
 -- Makes the sequences by which writers and the relay signal to each other:
 --
 --   heartbeat    the second at which the relay last found that drops work
---   last_lease   instance() plus the machine's uptime at the last lease
+--   last_lease   place() plus the machine's uptime at the last lease
 --   next_round   the relay's process id above the gate of its next round
 --   called       1 if somebody waits for that round
 --   asleep       the round before which the relay sleeps, or 0

@@ -11,13 +11,13 @@ begin
 end $$;
 
 create function stamp_lease() returns bigint language sql volatile
-  return seal('rangefence_front.last_lease'::text::regclass, instance() + uptime());
+  return seal('rangefence_front.last_lease'::text::regclass, place() + uptime());
 
 -- Whether the last lease is known to be 2.3 s old. The caller holds lease_lock.
 create function leases_have_lapsed() returns boolean language plpgsql as $$
 begin
   if secret() is null then return false; end if; -- The signals may be unreadable.
-  return exists (select from last_lease where log_cnt > 0 and last_value - instance() between 1 and uptime() - 230);
+  return exists (select from last_lease where log_cnt > 0 and last_value - place() between 1 and uptime() - 230);
 end $$;
 
 create function close_if_lapsed() returns void language plpgsql as $$

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leases from a former database may still run, so no commit on its successor may pass unseen. */
@@ -28,6 +30,53 @@ final class CrashesTest extends Stage {
     owner.run("truncate grants");
     String copy = restoreCopy();
     assertThatACommitWaitsForAClosing(copy + "owner", copy + "rangefence");
+  }
+
+  @Test
+  void aClosedCopyThatIsRenamedIntoPlaceStartsAClosing() throws Exception {
+    restoreCopyAndClose();
+    swapWithTheCopy();
+    assertThatACommitWaitsForAClosing(url("owner"), url("rangefence"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"truncate grants", "select rangefence_front.lease(77)"})
+  void soDoesTheOriginalOnceItIsRenamedBack(String lastUse) throws Exception {
+    restoreCopy();
+    setUptime(1000);
+    owner.run(lastUse);
+    setUptime(2000);
+    owner.run("select setval('rangefence_front.heartbeat', 1)");
+    swapWithTheCopy();
+    swapWithTheCopy();
+    assertThatACommitWaitsForAClosing(url("owner"), url("rangefence"));
+  }
+
+  @Test
+  @ExpectedToFail("nothing tells a database that an address now leads to it")
+  void aClosedCopyThatTakesOverTheAddressStartsAClosing() throws Exception {
+    String copy = restoreCopyAndClose();
+    assertThat(standing().generation()).isNotZero();
+    assertThatACommitWaitsForAClosing(copy + "owner", copy + "rangefence");
+  }
+
+  private String restoreCopyAndClose() throws SQLException {
+    String copy = restoreCopy();
+    try (Session session = new Session(Primary.at(copy + "owner", false), false)) {
+      session.run("insert into grants values (9)");
+    }
+    return copy;
+  }
+
+  private void swapWithTheCopy() {
+    server.sql(
+        """
+        select pg_terminate_backend(pid, 60000) from pg_stat_activity where datname in ('%1$s', '%1$scopy');
+        alter database %1$s rename to aside;
+        alter database %1$scopy rename to %1$s;
+        alter database aside rename to %1$scopy
+        """
+            .formatted(databaseName));
   }
 
   @Test
@@ -113,7 +162,8 @@ final class CrashesTest extends Stage {
         begin(
             keep(new Session(Primary.at(ownerUrl, false), false)),
             "reset all; insert into grants values (3)");
-    awaitClosing();
+    await("exists (select from pg_locks where not granted) or 3 in (select securable from grants)");
+    assertThat(superuser.text("select 1 from grants where securable = 3")).isEmpty();
     releaseClosings();
     commit.join();
   }

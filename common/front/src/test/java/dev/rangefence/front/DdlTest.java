@@ -250,12 +250,24 @@ final class DdlTest extends Stage {
 
   @Test
   void aReadNeverFindsATableEmptyThatWasTruncatedAndFilled() throws Exception {
-    rewrite("lock_tables", "begin", "begin set lock_timeout = 0;");
+    rewrite("hold_tables", "begin", "begin set lock_timeout = 0;");
     owner.run("begin; truncate grants; insert into grants values (1, 'carol')");
     var values = cache.readTogether(List.of(Key.of("sql/acl/1")));
     await("exists (select from pg_locks where not granted and locktype = 'relation')");
     owner.run("commit");
     assertThat(values.join().getFirst().toUtf8()).contains("carol");
+  }
+
+  /** A read's transaction lasts until its rows are sent, which a paused server holds up. */
+  @Test
+  void aReadHasLetItsTableGoWhenItsRowsAreSent() throws Exception {
+    owner.run(
+        """
+        begin; select rangefence_front.probe('{acl/1}'), rangefence_front.lock_tables('{acl/1}');
+        select rangefence_front.read('{acl/1}')
+        """);
+    assertThat(superuser.text("select mode from pg_locks where relation = 'grants'::regclass"))
+        .isEmpty();
   }
 
   @Test

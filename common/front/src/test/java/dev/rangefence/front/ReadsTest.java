@@ -35,11 +35,11 @@ final class ReadsTest extends Stage {
         "begin",
         "begin if key like 'acl/_' then perform pg_advisory_xact_lock_shared(pieces[1]::int); end"
             + " if;");
-    rewrite("lock_tables", "end loop;", "end loop; perform pg_advisory_xact_lock_shared(9);");
+    rewrite("hold_tables", "end loop;", "end loop; perform pg_advisory_xact_lock_shared(9);");
     superuser.run(
         """
         alter function rangefence_front.parts_of set lock_timeout = 0;
-        alter function rangefence_front.lock_tables set lock_timeout = 0
+        alter function rangefence_front.hold_tables set lock_timeout = 0
         """);
   }
 
