@@ -1,5 +1,6 @@
 package dev.rangefence.raft;
 
+import dev.rangefence.raft.admission.Ancestry;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +94,15 @@ public interface Replica<C, R> {
    * @param retiredTerm the term in which the group had given all its data away, or 0
    */
   CompletableFuture<Disposal> disposal(long retiredTerm);
+
+  /**
+   * The last entry of {@link #noteAcknowledged}, or the start if none can be read. Any thread may
+   * call, and it completes on any.
+   */
+  CompletableFuture<LogPosition> acknowledged();
+
+  /** That of the log, or none while it is closed. Any thread may call, and it completes on any. */
+  CompletableFuture<Ancestry> ancestry();
 
   /** The members as far as this replica knows, a change in progress included. Any thread. */
   Membership membership();

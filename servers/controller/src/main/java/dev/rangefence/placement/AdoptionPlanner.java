@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +28,16 @@ final class AdoptionPlanner {
     reports
         .everyLead()
         .forEach((id, lead) -> {
-          if (!busy.contains(id) && !plan.ended.contains(id)) {
+          if (!busy.contains(id) && !plan.ended.contains(id) && !isRival(plan, id)) {
             decisions.addAll(follow(reports, id, lead));
           }
         });
     // A restored plan still lists the groups that have ended since the copy was made.
     for (GroupPlan group : plan.groups.values()) {
-      if (reports.hasLostItsMajority(group) && !plan.routesTo(group.id()) && reports.isAtRest()) {
+      if (reports.hasLostItsMajority(group)
+          && !plan.routesTo(group.id())
+          && !isRival(plan, group.id())
+          && reports.isAtRest()) {
         decisions.add(new EndGroup(group.id()));
       }
     }
@@ -59,12 +61,15 @@ final class AdoptionPlanner {
     Plan plan = reports.plan;
     GroupPlan planned = plan.groups.get(id);
     List<String> voters = lead.report().voterNames();
-    if (lead.report().life() == GroupLife.RETIRED) {
+    if (lead.hasRetired()) {
       long term = reports.replica(lead.node(), id).orElseThrow().term();
-      return List.of(
-          Decision.Witnessed.of(new Fate(id, Fate.Kind.RETIRED, term).asMark()), new EndGroup(id));
+      return reports.ends.isKept(id, lead)
+          ? List.of(
+              Decision.Witnessed.of(new Fate(id, Fate.Kind.RETIRED, term).asMark()),
+              new EndGroup(id))
+          : List.of();
     } else if (planned == null
-        ? mayBeContested(reports, id, lead)
+        ? new HandOvers(reports).awaitsFormerOwner(id, lead)
         : planned.members().containsAll(voters)) {
       return List.of();
     }
@@ -77,24 +82,9 @@ final class AdoptionPlanner {
     return strangers.isEmpty() ? List.of(PutGroups.of(adopt(id, planned, lead))) : strangers;
   }
 
-  /** Whether a group that the directory has in this one's place may yet say that it still is. */
-  private static boolean mayBeContested(NodeReports reports, int id, Lead lead) {
-    Plan plan = reports.plan;
-    Fate.Kind fate = plan.fateOf(id).kind();
-    return fate == Fate.Kind.RIVAL
-        || lead.tablets().routes().stream()
-            .flatMap(own -> plan.directory.routes(own.bounds()).stream())
-            .flatMap(known -> Stream.ofNullable(plan.groups.get(known.group())))
-            .distinct()
-            .filter(other -> reports.lead(other) == null)
-            .filter(other -> !reports.hasLostItsMajority(other))
-            .anyMatch(other -> fate == Fate.Kind.STRANGER || isStarting(reports, other));
-  }
-
-  private static boolean isStarting(NodeReports reports, GroupPlan group) {
-    return !reports.hasHeardForARound()
-        || (2 * group.members().stream().filter(it -> reports.hasTakenPart(it, group.id())).count()
-            > group.members().size());
+  /** Only an operator ends that dispute, so such a group is neither adopted nor ended. */
+  private static boolean isRival(Plan plan, int id) {
+    return plan.fateOf(id).kind() == Fate.Kind.RIVAL;
   }
 
   private static GroupPlan adopt(int id, @Nullable GroupPlan planned, Lead lead) {

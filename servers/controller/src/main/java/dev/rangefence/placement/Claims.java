@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,7 @@ final class Claims {
 
   private final List<Holding> all;
   private final IntervalMap<Holding> newest = new IntervalMap<>();
+  private final List<Holding> outdated;
   private final Directory forwards = new Directory();
 
   Claims(Map<Integer, Holdings> groups) {
@@ -37,6 +39,12 @@ final class Claims {
         newest.gaps(bounds).forEach(gap -> newest.put(gap, copy));
       }
     }
+    this.outdated =
+        owned()
+            .filter(copy ->
+                newest.spans(copy.route().bounds()).stream()
+                    .anyMatch(it -> !it.value().equals(copy)))
+            .toList();
   }
 
   /** Whether a move is under way that will end by itself. Nothing else holds until it has. */
@@ -49,7 +57,33 @@ final class Claims {
   }
 
   boolean hasTwoCopies() {
-    return cleanUp().stream().anyMatch(send -> send.order() instanceof Order.Cede);
+    return !outdated.isEmpty();
+  }
+
+  /**
+   * Whether a group has nothing but later copies of what others still have. Those others are then a
+   * whole history without it, and may have taken writes.
+   */
+  boolean hasTwoHistories() {
+    Map<Integer, List<Holding>> groups =
+        owned().collect(Collectors.groupingBy(copy -> copy.route().group()));
+    return groups.values().stream()
+        .anyMatch(copies -> copies.stream().allMatch(this::displacesAnother));
+  }
+
+  /** Whether a recovery may have started the tablet empty. */
+  static boolean mayBeAdopted(TabletRoute tablet) {
+    return tablet.generation() >= GENERATION_LEAP;
+  }
+
+  private boolean displacesAnother(Holding copy) {
+    return outdated.stream()
+        .anyMatch(other ->
+            other.route().bounds().overlaps(copy.route().bounds()) && copy.isNewerThan(other));
+  }
+
+  private Stream<Holding> owned() {
+    return all.stream().filter(copy -> copy.phase().isOwned());
   }
 
   /** Drops the copies that are outdated, and those that nobody will finish. */

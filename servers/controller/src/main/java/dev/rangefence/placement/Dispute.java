@@ -49,9 +49,11 @@ record Dispute(List<Fate> groups, @Nullable Predecessor older) {
   }
 
   private static String fault(Fate fate) {
-    return fate.kind() == Fate.Kind.STRANGER
-        ? " is unknown to the controllers"
-        : " has the keys or the id of another group";
+    return switch (fate.kind()) {
+      case STRANGER -> " is unknown to the controllers";
+      case OUTLIVED -> " has ended without writes that a replica has";
+      default -> " has the keys or the id of another group";
+    };
   }
 
   private static String named(List<String> nodes) {

@@ -7,10 +7,13 @@ import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.placement.NodeReports.Lead;
+import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.store.directory.Fate;
+import dev.rangefence.store.directory.GroupEnd;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.NodeMessage.GetHoldings;
 import dev.rangefence.store.directory.NodeMessage.Holdings;
+import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.TabletRoute;
@@ -31,9 +34,9 @@ import org.jspecify.annotations.Nullable;
  * Looks for signs of another history than the plan's, for one term, and puts them on record (G18).
  * The controllers halt for as long as one stands, even if its node falls silent again.
  *
- * <p>A plan may merely be out of date (G13). But then a group that it lacks gets a leader and is
- * adopted, which ends that dispute. And within one history no two groups ever have a position at
- * once (G7).
+ * <p>A plan may merely be out of date (G13). But then a group that it lacks gets a leader, its
+ * {@link HandOvers} are proven, and it is adopted, which ends that dispute. And within one history
+ * no two groups ever have a position at once (G7).
  */
 final class Disputes {
   /** Two groups' tablets that overlap. Reports are of different moments, so it may be a move. */
@@ -110,9 +113,45 @@ final class Disputes {
   }
 
   private CompletableFuture<Void> raise(GroupMark mark) {
-    return plan.marks.getOrDefault(mark.group(), GroupMark.none(mark.group())).reaches(mark)
+    return plan.markOf(mark.group()).reaches(mark)
         ? completedFuture(null)
         : leader.decide(Decision.Witnessed.of(mark));
+  }
+
+  /** Keeps what the plan knows of a group that it is about to end without a retirement. */
+  void noteEnding(int group) {
+    Fate fate = plan.fateOf(group);
+    GroupMark last = plan.markOf(group);
+    if (plan.groups.containsKey(group) && !reports.everyLead().containsKey(group)) {
+      GroupEnd.Era era =
+          new GroupEnd.Era(last.term() - Boot.SMALLEST_LEAP, last.term(), last.index());
+      reports.ends.known.addAll(List.of(new GroupEnd(group, List.of(era))));
+      record(fate.then(Fate.Kind.ABANDONED));
+    }
+  }
+
+  /**
+   * Whether the cluster may go on without a replica of an ended group, which has this entry. An
+   * entry that the group lacked at its end starts a dispute.
+   */
+  boolean maySetAside(GroupMark acknowledged) {
+    Fate fate = plan.fateOf(acknowledged.group());
+    if (!plan.ended.contains(fate.group())) {
+      return false;
+    } else if (isWaived(fate) || reports.ends.known.cover(acknowledged)) {
+      return true;
+    } else if (reports.hasEveryPosition() && reports.ends.areGathered()) {
+      record(fate.then(Fate.Kind.OUTLIVED));
+    }
+    return false;
+  }
+
+  /**
+   * Nothing is on record of a group that a recovery gave up unheard, or an earlier release ended.
+   */
+  private boolean isWaived(Fate fate) {
+    return fate.kind() == Fate.Kind.DISOWNED
+        || (fate.kind() == Fate.Kind.NONE && !reports.ends.known.has(fate.group()));
   }
 
   /** Says that this cluster starts without any keys. */
@@ -132,7 +171,7 @@ final class Disputes {
   /** Goes on with the plan's history. The other's groups end, and so their files are set aside. */
   CompletableFuture<Void> disown(Dispute dispute) {
     if (dispute.groups().stream()
-        .anyMatch(it -> plan.groups.containsKey(it.group()) || !reports.hasEveryPosition())) {
+        .anyMatch(it -> plan.routesTo(it.group()) || !reports.routedGroupsHaveEveryPosition())) {
       return CompletableFuture.failedFuture(
           new StorageAdminException(
               StorageAdminException.Kind.REFUSED,
@@ -141,7 +180,10 @@ final class Disputes {
                   + " keep if that does not help, as \"Two histories\" in deployment.md says"));
     }
     List<CompletableFuture<Void>> steps = new ArrayList<>();
-    dispute.groups().forEach(it -> steps.add(leader.decide(new Decision.EndGroup(it.group()))));
+    for (Fate fate : dispute.groups()) {
+      steps.add(leader.decide(new Decision.EndGroup(fate.group())));
+      steps.add(raise(fate.then(Fate.Kind.DISOWNED).asMark()));
+    }
     if (dispute.older() != null) {
       steps.add(
           raise(
@@ -210,9 +252,13 @@ final class Disputes {
     return plan.directory.isEmpty() ? Set.of() : found;
   }
 
-  /** A group with a leader says what it has, and is then adopted or found to overlap. */
+  /** A group with a leader is adopted or found to overlap, once the former owners have answered. */
   private boolean isAccountedFor(int group) {
-    return plan.knows(group) || reports.everyLead().containsKey(group);
+    Lead lead = reports.everyLead().get(group);
+    return plan.knows(group)
+        || (lead != null
+            && !(reports.hasHeardForARound()
+                && new HandOvers(reports).awaitsFormerOwner(group, lead)));
   }
 
   private List<Overlap> overlaps() {
@@ -245,7 +291,7 @@ final class Disputes {
     checking = true;
     isHeld(overlap.stray())
         .thenCompose(held -> held ? isHeld(overlap.routed()) : completedFuture(false))
-        .thenCompose(held -> held ? isHeld(overlap.stray()) : completedFuture(false))
+        .thenCompose(held -> held ? isKept(overlap.stray()) : completedFuture(false))
         .exceptionally(_ -> false)
         .thenAccept(both -> {
           checking = false;
@@ -253,6 +299,16 @@ final class Disputes {
             record(new Fate(overlap.stray().group(), Fate.Kind.RIVAL));
           }
         });
+  }
+
+  /** A recovery's order to start a tablet empty may have arrived after its disks were back. */
+  private CompletableFuture<Boolean> isKept(TabletRoute stray) {
+    return Claims.mayBeAdopted(stray)
+        ? leader
+            .order(stray.group(), new Order.GiveBack(stray))
+            .exceptionally(_ -> null)
+            .thenCompose(_ -> isHeld(stray))
+        : isHeld(stray);
   }
 
   private CompletableFuture<Boolean> isHeld(TabletRoute tablet) {

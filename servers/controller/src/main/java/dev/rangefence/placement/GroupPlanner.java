@@ -182,7 +182,7 @@ final class GroupPlanner {
         group.stage() == Stage.RETIRING
             && lead.report().tablets().isEmpty()
             && !plan.routesTo(group.id());
-    return empty && steps.add(new Send(group.id(), new Order.Retire()));
+    return lead.hasRetired() || (empty && steps.add(new Send(group.id(), new Order.Retire())));
   }
 
   /** Brings the group's own idea of its members into line. False if it is in line already. */

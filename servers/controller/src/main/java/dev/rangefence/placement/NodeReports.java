@@ -6,6 +6,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.time.Clock;
+import dev.rangefence.store.directory.GroupLife;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.NodeReport.LeaderReport;
 import dev.rangefence.store.directory.NodeReport.ReplicaReport;
@@ -57,6 +58,10 @@ final class NodeReports {
       return tablets.owned();
     }
 
+    boolean hasRetired() {
+      return report.life() == GroupLife.RETIRED;
+    }
+
     boolean isMovingTablets() {
       return tablets.isMoving();
     }
@@ -73,6 +78,8 @@ final class NodeReports {
   }
 
   final Plan plan;
+
+  final EndExchange ends = new EndExchange(this);
   private final Clock clock;
   private final Duration goneAfter;
   private final Map<String, Heard> heard = new TreeMap<>();
@@ -219,6 +226,7 @@ final class NodeReports {
     outOfReach.remove(node);
     upgraded.remove(node);
     slowNodes.forget(node);
+    ends.forget(node);
     heard.remove(node);
   }
 
@@ -326,7 +334,7 @@ final class NodeReports {
     return plannedLeads().stream().noneMatch(Lead::isMovingTablets) && hasEveryPosition();
   }
 
-  private List<Lead> plannedLeads() {
+  List<Lead> plannedLeads() {
     return plan.groups.values().stream().flatMap(group -> Stream.ofNullable(lead(group))).toList();
   }
 
@@ -335,7 +343,19 @@ final class NodeReports {
    * one.
    */
   boolean hasEveryPosition() {
-    List<Lead> leads = plannedLeads();
+    return haveEveryPosition(plannedLeads());
+  }
+
+  /** Like {@link #hasEveryPosition}, for the groups that the directory names. */
+  boolean routedGroupsHaveEveryPosition() {
+    return haveEveryPosition(
+        plan.groups.values().stream()
+            .filter(group -> plan.routesTo(group.id()))
+            .flatMap(group -> Stream.ofNullable(lead(group)))
+            .toList());
+  }
+
+  private static boolean haveEveryPosition(List<Lead> leads) {
     if (leads.stream().mapToDouble(lead -> lead.tablets().share()).sum() < NEARLY_ALL) {
       return false;
     }

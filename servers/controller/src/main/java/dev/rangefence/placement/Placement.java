@@ -172,14 +172,6 @@ public final class Placement implements AutoCloseable {
     } else if (request instanceof Marks marks && WITNESS_ROLES.contains(caller.role())) {
       leader.disputes.hear(caller, marks.marks());
       return leader.witnesses.hear(caller.name(), marks);
-    } else if (request instanceof SaveMark(GroupMark mark) && caller.role() == Role.STORAGE) {
-      return Fate.isOne(mark) ? record(leader, Fate.of(mark)) : leader.witnesses.keep(mark);
-    } else if (request instanceof PlacementMessage.Objected objection
-        && caller.role() == Role.STORAGE) {
-      leader.disputes.hear(caller.name(), objection);
-      return completedFuture(new PlacementMessage.Done());
-    } else if (request instanceof AskWitnesses question && caller.role() == Role.STORAGE) {
-      return leader.witnesses.ask(caller.name(), question);
     } else if (request instanceof Report(NodeReport report)) {
       return duties(leader, caller, report, OptionalLong.empty());
     } else if (request
@@ -194,7 +186,32 @@ public final class Placement implements AutoCloseable {
           })
           .orElseGet(() -> completedFuture(new PlacementMessage.ReportAll()));
     }
-    return new StorageAdminRequests(leader, adminCalls).answer(caller, request);
+    return caller.role() == Role.STORAGE
+        ? answerNode(leader, caller, request)
+        : new StorageAdminRequests(leader, adminCalls).answer(caller, request);
+  }
+
+  private CompletableFuture<PlacementMessage> answerNode(
+      PlacementLeader leader, Peer node, PlacementMessage request) {
+    return switch (request) {
+      case SaveMark(GroupMark mark) ->
+          Fate.isOne(mark) ? record(leader, Fate.of(mark)) : leader.witnesses.keep(mark);
+      case PlacementMessage.Objected objection -> {
+        leader.disputes.hear(node.name(), objection);
+        yield completedFuture(new PlacementMessage.Done());
+      }
+      case AskWitnesses question -> leader.witnesses.ask(node.name(), question);
+      case PlacementMessage.Ends ends ->
+          completedFuture(leader.reports.ends.compare(node.name(), ends));
+      case PlacementMessage.Leftover(GroupMark acknowledged) ->
+          completedFuture(
+              leader.disputes.maySetAside(acknowledged)
+                  ? new PlacementMessage.Done()
+                  : new Failed(StorageAdminException.Kind.REFUSED, "its writes may be missing"));
+      case PlacementMessage.NewFolder _ ->
+          StorageAdminRequests.outcomeOf(leader.hearOfNewFolder(node.name()));
+      default -> new StorageAdminRequests(leader, adminCalls).answer(node, request);
+    };
   }
 
   private CompletableFuture<FormerCluster> hearFormer(Peer node) {

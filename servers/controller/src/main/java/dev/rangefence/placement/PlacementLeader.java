@@ -12,6 +12,7 @@ import dev.rangefence.placement.Step.Decide;
 import dev.rangefence.placement.Step.Send;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
+import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.Order;
@@ -20,6 +21,7 @@ import dev.rangefence.store.directory.PlacementMessage.NodeName;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.StorageOverview;
+import dev.rangefence.store.directory.StorageOverview.NodeState;
 import dev.rangefence.store.directory.TabletInfo;
 import dev.rangefence.store.directory.TabletRoute;
 import java.lang.System.Logger;
@@ -138,8 +140,15 @@ final class PlacementLeader {
         });
   }
 
+  /** A node that takes the name of one whose drain has ended is meant to take data. */
+  CompletableFuture<Void> hearOfNewFolder(String node) {
+    return plan.nodes.containsKey(node) && reports.state(node) == NodeState.DRAINED
+        ? decide(new Decision.SetDraining(node, false))
+        : completedFuture(null);
+  }
+
   /** Enters what a group says that it has into the directory. */
-  CompletableFuture<Void> learn(int group, List<TabletInfo> tablets) {
+  private CompletableFuture<Void> learn(int group, List<TabletInfo> tablets) {
     return learnRoutes(
         group, tablets.stream().filter(t -> t.phase().isOwned()).map(TabletInfo::route).toList());
   }
@@ -151,9 +160,9 @@ final class PlacementLeader {
     List<TabletRoute> news = routes.stream().filter(plan.directory::isNews).toList();
     if (news.isEmpty()) {
       learned.put(group, routes);
-      return completedFuture(null);
     }
-    return decide(new Decision.Learn(news));
+    List<TabletRoute> proven = news.stream().filter(new HandOvers(reports)::isProven).toList();
+    return proven.isEmpty() ? completedFuture(null) : decide(new Decision.Learn(proven));
   }
 
   List<Duty> dutiesOf(NodeReport report) {
@@ -227,6 +236,7 @@ final class PlacementLeader {
   boolean isSettled() {
     return !plan.groups.isEmpty()
         && busy.isEmpty()
+        && !isClearingUp()
         && plan.dispute().isEmpty()
         && plan.groups.values().stream()
             .allMatch(group ->
@@ -236,11 +246,21 @@ final class PlacementLeader {
         && LeaderPlanner.steps(reports, busy::contains).isEmpty();
   }
 
+  /** Whether a retired group has yet to end, or a drained node to delete its last replicas. */
+  private boolean isClearingUp() {
+    return reports.plannedLeads().stream().anyMatch(NodeReports.Lead::hasRetired)
+        || plan.nodes.keySet().stream()
+            .anyMatch(
+                node -> reports.state(node) == NodeState.DRAINING && plan.groupsOn(node).isEmpty());
+  }
+
   /** Fails with a {@link StorageAdminException} unless the decision is committed. */
   CompletableFuture<Void> decide(Decision decision) {
     if (over) {
       return CompletableFuture.failedFuture(
           new StorageAdminException(Kind.UNKNOWN, "the controllers changed leaders"));
+    } else if (decision instanceof Decision.EndGroup(int id)) {
+      disputes.noteEnding(id);
     }
     undecided++;
     return replica
@@ -289,7 +309,11 @@ final class PlacementLeader {
             throw new StorageAdminException(kind, why);
           }
           // The order was carried out whatever becomes of this, and reports will tell the same.
-          return learn(group, ((NodeMessage.Done) reply).tablets()).exceptionally(_ -> null);
+          CompletableFuture<Void> learnt =
+              order instanceof Order.Move(TabletRoute tablet, GroupRoute to)
+                  ? decide(new Decision.Learn(List.of(tablet.movedTo(to.group()))))
+                  : learn(group, ((NodeMessage.Done) reply).tablets());
+          return learnt.exceptionally(_ -> null);
         });
   }
 
@@ -338,6 +362,7 @@ final class PlacementLeader {
             .forEach(this::take);
       }
       leftAlone.addAll(busy);
+      leftAlone.addAll(new HandOvers(reports).waiting());
       TabletPlanner.steps(reports, leftAlone).forEach(this::take);
     }
   }

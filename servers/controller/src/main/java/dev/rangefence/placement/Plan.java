@@ -114,12 +114,16 @@ final class Plan implements StateMachine<Decision, Boolean> {
     return groups.containsKey(group) || ended.contains(group);
   }
 
+  GroupMark markOf(int group) {
+    return marks.getOrDefault(group, GroupMark.none(group));
+  }
+
   Fate fateOf(int group) {
-    return Fate.of(marks.getOrDefault(-group, GroupMark.none(-group)));
+    return Fate.of(markOf(-group));
   }
 
   Predecessor predecessor() {
-    return Predecessor.of(marks.getOrDefault(Predecessor.GROUP, GroupMark.none(Predecessor.GROUP)));
+    return Predecessor.of(markOf(Predecessor.GROUP));
   }
 
   /** What shows another history than this plan's, and has not been disowned (G18). */
@@ -131,7 +135,8 @@ final class Plan implements StateMachine<Decision, Boolean> {
                 switch (fate.kind()) {
                   case STRANGER -> !knows(fate.group());
                   case RIVAL -> !ended.contains(fate.group());
-                  case NONE, GIVEN_UP, RETIRED -> false;
+                  case OUTLIVED -> true;
+                  case NONE, GIVEN_UP, RETIRED, ABANDONED, DISOWNED -> false;
                 })
             .toList();
     Predecessor older = predecessor();

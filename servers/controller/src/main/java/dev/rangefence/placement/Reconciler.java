@@ -7,6 +7,7 @@ import dev.rangefence.core.time.Clock;
 import dev.rangefence.placement.NodeReports.Lead;
 import dev.rangefence.placement.Step.Send;
 import dev.rangefence.store.directory.Fate;
+import dev.rangefence.store.directory.GroupEnd;
 import dev.rangefence.store.directory.GroupLife;
 import dev.rangefence.store.directory.NodeMessage.GetHoldings;
 import dev.rangefence.store.directory.NodeMessage.GetVoters;
@@ -20,6 +21,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +29,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Rebuilds an empty directory from storage that is not new, for one term (G15). The directory stays
@@ -53,11 +57,13 @@ final class Reconciler {
   private final int initialNodes;
   private final List<String> changes = new ArrayList<>();
   private final Map<Integer, Set<String>> votersOfLeaderless = new TreeMap<>();
+  private final Set<TabletRoute> askedBack = new HashSet<>();
   private List<Interval> unowned = List.of();
   private List<String> doubts = List.of();
   private List<Interval> givenUp = List.of();
   private Set<Integer> answering = Set.of();
   private List<String> waived = List.of();
+
   private long allowedNanos;
   private boolean looking;
   private boolean disputed;
@@ -153,8 +159,16 @@ final class Reconciler {
       answering = Set.copyOf(answers.keySet());
       givenUp = List.of();
       waived = List.of();
+      wentOnInDoubt = false;
+      namedInDoubt.clear();
     }
     Claims claims = new Claims(answers);
+    List<TabletRoute> lapsed = claims.routes().stream().filter(this::mayRestOnALapsedWord).toList();
+    askedBack.retainAll(lapsed);
+    if (!askedBack.containsAll(lapsed)) {
+      return send(lapsed.stream().map(it -> new Send(it.group(), new Order.GiveBack(it))).toList())
+          .thenRun(() -> askedBack.addAll(lapsed));
+    }
     Map<Integer, List<String>> unheard = reports.holders();
     unheard.keySet().removeIf(id -> answers.containsKey(id) || plan.ended.contains(id));
     votersOfLeaderless.keySet().retainAll(unheard.keySet());
@@ -178,6 +192,15 @@ final class Reconciler {
       return adopt(claims, answers);
     }
     return completedFuture(null);
+  }
+
+  /** A tablet that was started empty stays only if the recovery ends under the operator's word. */
+  private boolean mayRestOnALapsedWord(TabletRoute tablet) {
+    return Claims.mayBeAdopted(tablet)
+        && givenUp.stream().noneMatch(it -> it.contains(tablet.bounds()))
+        && reports.plannedLeads().stream()
+            .flatMap(lead -> lead.owned().stream())
+            .noneMatch(it -> it.guardFragments() > 0 && it.route().equals(tablet));
   }
 
   private void askForVoters(int group, List<String> holders) {
@@ -214,7 +237,8 @@ final class Reconciler {
       found.add(Reconciliation.DISPUTED);
     }
     if (!claims.isMoving() && claims.hasTwoCopies()) {
-      found.add(Reconciliation.TWO_COPIES);
+      found.add(
+          claims.hasTwoHistories() ? Reconciliation.TWO_HISTORIES : Reconciliation.TWO_COPIES);
     }
     return found;
   }
@@ -239,24 +263,35 @@ final class Reconciler {
 
   /**
    * A group that had no say may return with later generations, and must not take anything back. One
-   * that nobody has even heard of stays unknown, and so would start a dispute (G18), unless an
-   * operator has given it up.
+   * that nobody has even heard of stays unknown, and so would start a dispute (G18), unless the
+   * nodes know of its end or an operator has given it up.
    */
   private CompletableFuture<Void> finish(List<TabletRoute> routes, Set<Integer> heard) {
     int next = nextGroup();
     namedInDoubt.stream()
         .filter(id -> !heard.contains(id))
         .forEach(id -> leader.disputes.record(new Fate(id, Fate.Kind.GIVEN_UP)));
+    List<Integer> kept =
+        IntStream.range(1, next)
+            .filter(id -> heard.contains(id) || staysUnknown(id))
+            .boxed()
+            .toList();
     return leader
-        .decide(
-            new Decision.KeepOnly(
-                List.copyOf(heard), wentOnInDoubt ? next : next - SKIPPED_GROUP_IDS))
+        .decide(new Decision.KeepOnly(kept, next))
         .thenCompose(_ -> leader.decide(new Decision.EndGroup(next - 1)))
         .thenCompose(_ -> leader.decide(new Decision.Learn(routes)));
   }
 
+  private boolean staysUnknown(int id) {
+    return !wentOnInDoubt && !plan.knows(id) && !reports.ends.known.has(id);
+  }
+
   private int nextGroup() {
-    int highest = reports.holders().keySet().stream().reduce(plan.nextGroup() - 1, Math::max);
+    int highest =
+        Stream.concat(
+                reports.holders().keySet().stream(),
+                reports.ends.known.all().stream().map(GroupEnd::group))
+            .reduce(plan.nextGroup() - 1, Math::max);
     return highest + 1 + SKIPPED_GROUP_IDS;
   }
 

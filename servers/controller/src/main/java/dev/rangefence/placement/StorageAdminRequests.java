@@ -107,10 +107,7 @@ final class StorageAdminRequests {
     TabletRoute tablet = plan.directory.at(position);
     return tablet != null && tablet.group() == group
         ? completedFuture(new Done())
-        : orderFor(position, route -> new Order.Move(route, plan.routeOf(target)), COPY)
-            // So that the directory shows the move before the operator hears of it.
-            .thenCompose(reply ->
-                leader.order(nodes, group, new Order.Describe(), QUICK).handle((_, _) -> reply));
+        : orderFor(position, route -> new Order.Move(route, plan.routeOf(target)), COPY);
   }
 
   private CompletableFuture<PlacementMessage> orderFor(
@@ -167,7 +164,7 @@ final class StorageAdminRequests {
         .handle((_, _) -> new Refusals(all));
   }
 
-  private static CompletableFuture<PlacementMessage> outcomeOf(CompletableFuture<Void> work) {
+  static CompletableFuture<PlacementMessage> outcomeOf(CompletableFuture<Void> work) {
     return work.<PlacementMessage>thenApply(_ -> new Done())
         .exceptionally(failure -> {
           StorageAdminException cause = StorageAdminException.in(failure);

@@ -49,6 +49,7 @@ public final class StorageNode implements RunningNode {
   private final Caller<FormerCluster> successors;
 
   private StorageNode(Host host, StorageSettings settings) throws IOException {
+    boolean isNew = host.network().affiliation().id() == null;
     RocksLibrary.load(settings.folder());
     RaftSettings raft = RaftSettings.defaults();
     DiskSpace disk = DiskSpace.of(Folders.create(settings.folder()), raft.reserveBytes());
@@ -86,6 +87,7 @@ public final class StorageNode implements RunningNode {
             host.meters());
 
     DisputeFile.keep(settings.folder(), server.groups(), workers);
+    server.keepIn(settings.folder(), isNew, workers);
     controllerLog =
         new ControllerLogWitness(
             settings.folder(), host.network(), first, workers, server::controllers);

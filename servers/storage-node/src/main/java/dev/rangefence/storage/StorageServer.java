@@ -12,6 +12,7 @@ import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
+import dev.rangefence.storage.group.EndKeeper;
 import dev.rangefence.storage.group.Group;
 import dev.rangefence.storage.group.GroupContext;
 import dev.rangefence.storage.group.Outside;
@@ -33,10 +34,12 @@ import dev.rangefence.store.replicated.Lane;
 import dev.rangefence.store.replicated.StorageMessage;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -64,6 +67,8 @@ public final class StorageServer {
   private final PlacementCaller queries;
   private final WitnessReporter witnessReporter;
   private final Reporter reporter;
+  private final EndKeeper ends;
+  private final FolderReporter folderReporter;
 
   private StorageServer(
       GroupContext context, Threads threads, List<Address> controllers, MeterRegistry meters) {
@@ -76,9 +81,14 @@ public final class StorageServer {
         WitnessReporter.start(
             witness, new PlacementCaller(context.network(), loop, controllers), loop, MARK_PAUSE);
     queries = new PlacementCaller(context.network(), loop, controllers);
+    PlacementCaller aside = new PlacementCaller(context.network(), loop, controllers);
+    ends = new EndKeeper(aside, loop);
     groups =
         new Groups(
-            context, new Outside(witness, new PlacementQueries(queries, loop)), threads.groups());
+            context,
+            new Outside(witness, new PlacementQueries(queries, loop), ends),
+            threads.groups());
+    folderReporter = new FolderReporter(aside, loop, groups, ends);
     counts = new RequestCounts(self.name(), loop.clock(), meters);
     reporter = new Reporter(self, context.zone(), loop, placement, groups, counts);
   }
@@ -104,6 +114,7 @@ public final class StorageServer {
     server.answer(BackupMessage.PROTOCOL, threads.links().getLast(), node::backUp);
     node.showIn(meters);
     node.loop.execute(node.reporter::report);
+    node.loop.execute(node.folderReporter::report);
     return node;
   }
 
@@ -122,6 +133,14 @@ public final class StorageServer {
 
   void reportOtherHistories() {
     groups.all().forEach(Group::reportOtherHistories);
+  }
+
+  /** Gives this node its folder, which {@code isNew} if it has never been in a cluster. */
+  void keepIn(Path folder, boolean isNew, Executor disk) {
+    new EndsFile(folder).keep(ends, disk);
+    if (isNew) {
+      folderReporter.noteNew();
+    }
   }
 
   Groups groups() {
@@ -152,6 +171,7 @@ public final class StorageServer {
     reporter.close();
     witnessReporter.close();
     queries.close();
+    folderReporter.close();
   }
 
   private void showIn(MeterRegistry meters) {

@@ -30,7 +30,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G15: a group goes back or is lost, and the controllers are emptied to go on without it. */
 final class LostDisksStoriesTest {
@@ -251,7 +250,6 @@ final class LostDisksStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("an order that was sent under the word is carried out whenever it arrives")
   void soDoesOneWhoseOrderIsHeldOnItsWay() {
     List<String> down = membersOf(tablet.group());
     restartWithout(down, Map.of());
@@ -266,6 +264,23 @@ final class LostDisksStoriesTest {
 
     down.forEach(storage::start);
     world.wires().heal();
+    world.runFor(Duration.ofSeconds(10));
+
+    assertWholeWithout(List.of());
+  }
+
+  @Test
+  void andOneThatWasCarriedOutIsUndoneIfTheDisksReturnBeforeAnyKeyIsServed() {
+    List<String> down = membersOf(tablet.group());
+    restartWithout(down, Map.of());
+    world.await(storage.admin.reconcile(look().unowned(), true));
+    while (look().changes().isEmpty()) {
+      world.runFor(Duration.ofMillis(1));
+    }
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+
+    down.forEach(storage::start);
+    SimStorage.CONTROLLERS.forEach(storage::start);
     world.runFor(Duration.ofSeconds(10));
 
     assertWholeWithout(List.of());

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Takes one rule out of the storage node at a time, and requires a story to show it. */
 final class PlantedBugsTest {
@@ -28,6 +30,9 @@ final class PlantedBugsTest {
           switch (story) {
             case "a rollback, and one node returns" -> stories.bringBack(1);
             case "a rollback, and all return" -> stories.startTheNewerNodesFirst();
+            case "a rollback, and a long silence" -> stories.outwaitTheOlderNodes();
+            case "a rollback, and ended groups" -> stories.stopForEndedGroups();
+            case "a rollback, and known groups" -> stories.startKnownGroupsFirst();
             default -> stories.returnLate();
           }
         } else {
@@ -60,10 +65,24 @@ final class PlantedBugsTest {
 
   @Test
   void withEveryEndedGroupTakenForGivenUpTheLastCopyIsDeleted() {
-    Mutant mutant = new Mutant("storage.group.Group", "isGivenUp", Mutant::returnTrue);
+    Mutant mutant = new Mutant("storage.group.EndedReplica", "isGivenUp", Mutant::returnTrue);
 
     assertThat(mutant.failureOf(Stories.class, folder, "a rollback, and a late return"))
         .contains("the files set aside");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HandOvers, awaitsFormerOwner, false, 'a rollback, and a long silence', the dispute",
+    "HandOvers, isProven, true, 'a rollback, and known groups', to raise a throwable",
+    "Disputes, isWaived, true, 'a rollback, and ended groups', the dispute"
+  })
+  void withoutProofAnotherHistoryPasses(
+      String type, String rule, boolean says, String story, String failure) {
+    Mutant mutant =
+        new Mutant("placement." + type, rule, says ? Mutant::returnTrue : Mutant::returnFalse);
+
+    assertThat(mutant.failureOf(Stories.class, folder, story)).contains(failure);
   }
 
   @Test

@@ -7,6 +7,8 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.storage.group.TransferMessage;
+import dev.rangefence.storage.tablet.Command;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.PlacementMessage;
@@ -65,7 +67,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void alsoIfTheyStartFirstAndTheirGroupsAreAdopted() {
+  void alsoIfTheyStartFirst() {
     startTheNewerNodesFirst();
   }
 
@@ -81,7 +83,9 @@ final class RollbackStoriesTest {
     start(OLD);
 
     assertThat(storage.disputed).as("the dispute").isTrue();
-    assertThatThrownBy(this::disown).hasMessageContaining("Relabel");
+    disown();
+    start(List.of());
+    assertThat(KEYS).allMatch(key -> storage.read(key).version().equals(Version.of(token, 1)));
   }
 
   @Test
@@ -145,6 +149,43 @@ final class RollbackStoriesTest {
   }
 
   @Test
+  void noRecoveryMixesHistoriesThatWereBothRelabelled() {
+    grow(26);
+
+    relabelBothAndAgreeToAll();
+  }
+
+  @Test
+  @ExpectedToFail("they look like one history in which two groups have lost their latest disks")
+  void norIfAnOlderGroupIsOfTheNewerHistory() {
+    begin(27);
+    storage.start("storage-4");
+    storage.settle();
+    write(2);
+    snapshot.remove("group-1");
+    storage.start("storage-5");
+    storage.start("storage-6");
+
+    relabelBothAndAgreeToAll();
+  }
+
+  /** A simulated node that restarts knows of no dispute, like one that was relabelled. */
+  private void relabelBothAndAgreeToAll() {
+    snapshot.put("placement", 0L);
+    storage.storageIsNew = false;
+    storage.restartCache();
+    putDisksBack();
+    start(Stream.concat(OLD.stream(), NEW.stream()).toList());
+
+    storage.world.await(storage.admin.reconcile(List.of(), true));
+    start(List.of());
+
+    Reconciliation state = storage.world.await(storage.admin.reconcile(List.of(), false));
+    assertThat(state.changes()).isEmpty();
+    assertThat(state.mixesHistories()).isTrue();
+  }
+
+  @Test
   void anOperatorMayThenGoOnWithOneHistoryAndTheOtherIsSetAside() {
     theDisputeOutlastsTheControllersDisks(false);
 
@@ -157,9 +198,70 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("groups whose nodes are down look like those that an old plan still lists")
   void newerNodesThatStartFirstServeNothingThatTheClusterHasOverwritten() {
     grow(18);
+
+    assertNoOverwrittenValueWithOnlyTheNewerNodes();
+  }
+
+  @Test
+  void norIfTheSnapshotHasTheirGroupsWithoutTablets() {
+    startKnownGroupsFirst();
+  }
+
+  void startKnownGroupsFirst() {
+    growPastASnapshotOfTheEmptyGroups(20);
+
+    assertNoOverwrittenValueWithOnlyTheNewerNodes();
+
+    start(OLD);
+    assertThat(storage.disputed).isTrue();
+    disown();
+    start(List.of());
+    assertThat(KEYS).allMatch(key -> storage.read(key).version().equals(Version.of(token, 3)));
+  }
+
+  @Test
+  void norIfTheOlderGroupsHadRetiredInTheirHistory() {
+    grow(21);
+    OLD.forEach(node -> storage.world.await(storage.admin.drain(node)));
+    start(List.of());
+    assertThat(storage.settle().groups()).allMatch(group -> group.id() > 3);
+
+    assertNoOverwrittenValueWithOnlyTheNewerNodes();
+  }
+
+  @Test
+  void noTimerEndsADisputeWhileTheClustersOwnNodesAreDown() {
+    outwaitTheOlderNodes();
+  }
+
+  void outwaitTheOlderNodes() {
+    grow(22);
+    goBack();
+    write(3);
+    OLD.subList(0, 2).forEach(storage::crash);
+    NEW.forEach(node -> start(List.of(node)));
+
+    storage.world.runFor(SimStorage.GONE_AFTER.multipliedBy(15));
+
+    assertThat(storage.disputed).as("the dispute").isTrue();
+  }
+
+  @Test
+  void norOneWhoseRivalsAreInThePlanAndFallSilent() {
+    growPastASnapshotOfTheEmptyGroups(23);
+    goBack();
+    start(NEW);
+    assertThat(storage.disputed).isTrue();
+
+    NEW.forEach(storage::crash);
+    storage.world.runFor(SimStorage.GONE_AFTER.multipliedBy(15));
+
+    assertThat(storage.disputed).isTrue();
+  }
+
+  private void assertNoOverwrittenValueWithOnlyTheNewerNodes() {
     Key moved =
         KEYS.stream().filter(key -> storage.tabletOf(key).group() > 3).findFirst().orElseThrow();
     goBack();
@@ -169,18 +271,16 @@ final class RollbackStoriesTest {
 
     start(NEW);
     start(SimStorage.CONTROLLERS);
+    storage.world.runFor(SimStorage.GONE_AFTER.multipliedBy(2));
 
     assertThatThrownBy(() -> storage.read(moved)).hasRootCauseInstanceOf(StoreUnavailable.class);
   }
 
   @Test
-  @ExpectedToFail("recovered controllers cannot tell a group that retired from another history's")
   void aNodeWhoseGroupsRetiredBeforeARecoveryStartsNoDispute() {
     grow(19);
     storage.crash("storage-6");
-    NEW.forEach(node -> storage.world.await(storage.admin.drain(node)));
-    storage.world.runFor(SimStorage.GONE_AFTER.plusSeconds(5));
-    storage.settle();
+    drainTheNewerNodes();
     List.of("storage-4", "storage-5").forEach(storage::crash);
     OLD.forEach(storage::crash);
     storage.restartCache();
@@ -228,6 +328,8 @@ final class RollbackStoriesTest {
 
   void returnLate() {
     returnAfterTheirGroupsWereGivenUp();
+    disown();
+    start(List.of());
 
     assertThat(storage.raft.setAside())
         .as("the files set aside")
@@ -235,11 +337,59 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("its files look like those of a group that an old plan ended too late")
   void suchAGroupStopsTheClusterToo() {
+    stopForEndedGroups();
+  }
+
+  void stopForEndedGroups() {
     returnAfterTheirGroupsWereGivenUp();
 
+    assertThat(storage.disputed).as("the dispute").isTrue();
+    NEW.forEach(this::assertKeptItsFiles);
+  }
+
+  @Test
+  void andSoDoesOneThatRetiredWithoutTheWrites() {
+    grow(24);
+    IntStream.rangeClosed(1, 6).forEach(id -> takeSnapshotOf("group-" + id));
+    takeSnapshotOf("placement");
+    write(3);
+    goBack();
+    start(List.of("storage-4", "storage-5"));
+    drainTheNewerNodes();
+
+    start(List.of("storage-6"));
+
     assertThat(storage.disputed).isTrue();
+    assertKeptItsFiles("storage-6");
+  }
+
+  @Test
+  void groupsWhoseNodesOnlyCrashedDuringTheirFirstCopyStopNothing() {
+    begin(25);
+    storage
+        .world
+        .wires()
+        .holdAt(
+            "storage-*",
+            "storage-*",
+            sent ->
+                sent instanceof TransferMessage.Deliver it && it.step() instanceof Command.Import);
+    NEW.forEach(storage::start);
+    while (storage.overview().groups().size() < 6
+        || storage.raft.group("group-4").leader().isEmpty()
+        || storage.raft.group("group-4").end().index() < 3) {
+      storage.world.runFor(Duration.ofMillis(1));
+    }
+    NEW.forEach(storage::crash);
+    storage.world.wires().heal();
+    storage.world.runFor(SimStorage.GONE_AFTER.multipliedBy(2));
+    assertThat(storage.settle().groups()).hasSize(3);
+
+    start(NEW);
+
+    assertThat(storage.disputed).isFalse();
+    assertThat(storage.settle().groups()).hasSize(6);
   }
 
   @Test
@@ -289,18 +439,28 @@ final class RollbackStoriesTest {
     assertThat(storage.disputed).isFalse();
   }
 
-  /** The snapshot has the new groups, but is from before they got any tablet. */
+  private void drainTheNewerNodes() {
+    NEW.forEach(node -> storage.world.await(storage.admin.drain(node)));
+    storage.world.runFor(SimStorage.GONE_AFTER.plusSeconds(5));
+    storage.settle();
+  }
+
   private void returnAfterTheirGroupsWereGivenUp() {
-    begin(12);
+    growPastASnapshotOfTheEmptyGroups(12);
+    goBack();
+    storage.world.runFor(SimStorage.GONE_AFTER);
+    start(NEW);
+  }
+
+  /** The snapshot has the new groups, but is from before they got any tablet. */
+  private void growPastASnapshotOfTheEmptyGroups(long seed) {
+    begin(seed);
     NEW.forEach(storage::start);
     while (storage.overview().groups().size() < 6) {
       storage.world.runFor(Duration.ofMillis(10));
     }
-    snapshot.put("placement", storage.raft.group("placement").end().index());
+    takeSnapshotOf("placement");
     fillTheNewGroups();
-    goBack();
-    storage.world.runFor(SimStorage.GONE_AFTER);
-    start(NEW);
   }
 
   private void grow(long seed) {
@@ -313,9 +473,11 @@ final class RollbackStoriesTest {
     storage = new SimStorage(seed, folder).up();
     token = storage.own();
     write(1);
-    for (String group : List.of("placement", "group-1", "group-2", "group-3")) {
-      snapshot.put(group, storage.raft.group(group).end().index());
-    }
+    List.of("placement", "group-1", "group-2", "group-3").forEach(this::takeSnapshotOf);
+  }
+
+  private void takeSnapshotOf(String group) {
+    snapshot.put(group, storage.raft.group(group).end().index());
   }
 
   private void fillTheNewGroups() {

@@ -148,6 +148,8 @@ final class SimStorage {
                 new StorageServer.Threads(List.of(process.loop()), List.of(process.newLoop())),
                 controllers.subList(0, seeds),
                 new SimpleMeterRegistry()));
+        Path home = raft.folderOf(name);
+        servers.get(name).keepIn(home, home.toFile().mkdirs(), Runnable::run);
       }
     });
   }

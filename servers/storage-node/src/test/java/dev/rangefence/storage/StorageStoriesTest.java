@@ -38,7 +38,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class StorageStoriesTest {
   private static final Key KEY = Key.of("door");
@@ -503,7 +502,6 @@ final class StorageStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a name stays drained until it has been silent for gone-after")
   void aNewNodeUnderTheNameOfOneThatWasDrainedAndStoppedTakesData() {
     storage.up();
     storage.start("storage-4");
@@ -518,6 +516,21 @@ final class StorageStoriesTest {
     storage.settle();
 
     assertThat(storage.disks.get("storage-4").storedGroups()).isNotEmpty();
+  }
+
+  @Test
+  void aDrainedNodeThatOnlyRestartsStaysDrained() {
+    storage.up().start("storage-4");
+    storage.settle();
+    world.await(storage.admin.drain("storage-4"));
+    storage.settle();
+    world.runFor(Duration.ofSeconds(2));
+
+    storage.crash("storage-4");
+    storage.start("storage-4");
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(storage.disks.get("storage-4").storedGroups()).isEmpty();
   }
 
   @Test

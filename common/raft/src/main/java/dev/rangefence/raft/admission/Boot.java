@@ -11,7 +11,7 @@ public record Boot(String name, long number) {
   private static final long LEAP = 1 << 30;
 
   /** Elections raise a term by less than this while a replica is not looking. */
-  private static final long SMALLEST_LEAP = 1000;
+  public static final long SMALLEST_LEAP = 1000;
 
   /** A clock that is later than this, in the year 2106, still leaves room for 2^31 leaps. */
   private static final long LAST_SECOND = 1L << 32;

@@ -33,8 +33,11 @@ final class Custody {
 
   /** See {@link Replica#disposal}. */
   CompletableFuture<Disposal> disposal(long retiredTerm) {
-    return CompletableFuture.supplyAsync(this::acknowledged, context.workers())
-        .thenComposeAsync(entry -> judge(entry, retiredTerm), context.loop());
+    return read().thenComposeAsync(entry -> judge(entry, retiredTerm), context.loop());
+  }
+
+  CompletableFuture<Optional<LogPosition>> read() {
+    return CompletableFuture.supplyAsync(this::acknowledged, context.workers());
   }
 
   private CompletableFuture<Disposal> judge(Optional<LogPosition> entry, long retiredTerm) {

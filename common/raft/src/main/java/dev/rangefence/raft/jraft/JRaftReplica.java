@@ -7,6 +7,7 @@ import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.ReplicaStatus;
+import dev.rangefence.raft.admission.Ancestry;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +115,18 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
 
   @Override
   public CompletableFuture<Disposal> disposal(long retiredTerm) {
-    return supervisor.disposal(retiredTerm);
+    return supervisor.custody().disposal(retiredTerm);
+  }
+
+  @Override
+  public CompletableFuture<LogPosition> acknowledged() {
+    return supervisor.custody().read().thenApply(entry -> entry.orElse(LogPosition.START));
+  }
+
+  @Override
+  public CompletableFuture<Ancestry> ancestry() {
+    return CompletableFuture.supplyAsync(
+        () -> run().map(Run::ancestry).orElse(Ancestry.NONE), group.context().loop());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Outcome.Reason;
 import dev.rangefence.raft.admission.Admission;
+import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.raft.admission.Gossip;
 import dev.rangefence.raft.admission.Inquiry;
 import dev.rangefence.raft.admission.Report;
@@ -226,6 +227,10 @@ final class Run<C, R> {
     if (last.term() == entry.term()) {
       acknowledged.note(last.reaches(entry) ? entry : last);
     }
+  }
+
+  Ancestry ancestry() {
+    return replica.ancestry();
   }
 
   /** See {@link CopySource}. Call it on the peer loop. */

@@ -108,8 +108,8 @@ final class Supervisor<C, R> {
     return position.get();
   }
 
-  CompletableFuture<Disposal> disposal(long retiredTerm) {
-    return new Custody(group, roster, run).disposal(retiredTerm);
+  Custody custody() {
+    return new Custody(group, roster, run);
   }
 
   String whyDown() {
@@ -269,7 +269,7 @@ final class Supervisor<C, R> {
   private boolean discardData() throws InterruptedException {
     Roster known = roster;
     for (int i = 0; known != null && i < INQUIRIES_PER_TRY && !pause(); i++) {
-      Disposal disposal = disposal(0).join();
+      Disposal disposal = custody().disposal(0).join();
       if (disposal != Disposal.KEEP && onPeerLoop(() -> known.mark(DiskState.BEHIND))) {
         return dispose(group.data(), disposal);
       }

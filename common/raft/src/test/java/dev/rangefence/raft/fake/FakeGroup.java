@@ -6,6 +6,7 @@ import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.raft.admission.Ancestry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,6 +135,19 @@ public final class FakeGroup {
   boolean has(LogPosition entry) {
     return entry.index() == 0
         || (entry.index() <= log.size() && log.get((int) entry.index() - 1).term() == entry.term());
+  }
+
+  /** Terms never leap here, so each is an era. */
+  Ancestry ancestry() {
+    Map<Long, Ancestry.Era> eras = new TreeMap<>();
+    for (int index = 1; index <= log.size(); index++) {
+      LogPosition entry = new LogPosition(log.get(index - 1).term(), index);
+      eras.merge(
+          entry.term(),
+          new Ancestry.Era(entry, entry),
+          (era, _) -> new Ancestry.Era(era.first(), entry));
+    }
+    return new Ancestry(List.copyOf(eras.values()));
   }
 
   Membership membership() {

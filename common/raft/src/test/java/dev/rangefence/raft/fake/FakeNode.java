@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** One node's disk, and the replicas of its current process. */
 final class FakeNode implements Consensus {
+  static final String OTHER_FILES = "_other";
+
   private final FakeRaft raft;
   final Set<String> stored = new TreeSet<>();
   private final Map<String, FakeReplica<?, ?>> open = new TreeMap<>();
@@ -96,7 +98,7 @@ final class FakeNode implements Consensus {
     open.clear();
   }
 
-  private Path folder(String group) {
+  Path folder(String group) {
     return raft.root.resolve("nodes").resolve(self.name()).resolve(group);
   }
 }

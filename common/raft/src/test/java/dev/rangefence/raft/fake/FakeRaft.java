@@ -71,6 +71,12 @@ public final class FakeRaft {
     crash(name);
     FakeNode node = nodes.get(name);
     node.storedGroups().forEach(node::destroy);
+    node.destroy(FakeNode.OTHER_FILES);
+  }
+
+  /** Where a node may keep files of its own, until it is wiped. */
+  public Path folderOf(String name) {
+    return nodes.get(name).folder(FakeNode.OTHER_FILES);
   }
 
   /** Gives a node an empty replica, as a wiped node opens for a group that it was part of. */

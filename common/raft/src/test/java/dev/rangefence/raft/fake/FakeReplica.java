@@ -13,6 +13,7 @@ import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.ReplicaStatus;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.raft.admission.Ancestry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -169,10 +170,21 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   @Override
   public CompletableFuture<Disposal> disposal(long retiredTerm) {
-    LogPosition entry = node.acknowledged.getOrDefault(group.name, LogPosition.START);
+    LogPosition entry = acknowledged().join();
     boolean dropped = group.leaderHasMajority() && !membership().hasVoter(self.name());
     boolean proven = entry.index() == 0 || ((dropped || retiredTerm != 0) && group.has(entry));
     return CompletableFuture.completedFuture(proven ? Disposal.DELETE : Disposal.KEEP);
+  }
+
+  @Override
+  public CompletableFuture<LogPosition> acknowledged() {
+    return CompletableFuture.completedFuture(
+        node.acknowledged.getOrDefault(group.name, LogPosition.START));
+  }
+
+  @Override
+  public CompletableFuture<Ancestry> ancestry() {
+    return CompletableFuture.completedFuture(group.ancestry());
   }
 
   @Override

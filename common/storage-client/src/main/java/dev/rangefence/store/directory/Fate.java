@@ -9,20 +9,26 @@ import java.util.List;
  * controllers of release 0.4.0 keep without reading it. Like any mark it only rises: by its term,
  * and then by its kind.
  *
- * @param term for a retired group, the term in which it was seen to be. Otherwise 0
+ * @param term for a group that has retired, the term in which it was seen to. Otherwise 0
  */
 public record Fate(int group, Kind kind, long term) {
   /** The order is part of the formats on the wire and on disk. */
   public enum Kind {
     NONE,
-    /** Somebody knew of the group, though the plan did not, and other groups had every position. */
+    /** Somebody knew of the group, though the plan did not, and it could not be adopted. */
     STRANGER,
     /** It had positions that another group had too, or two unrelated groups had its id. */
     RIVAL,
     /** An operator gave its data up. */
     GIVEN_UP,
     /** It gave all its tablets away. */
-    RETIRED
+    RETIRED,
+    /** It was ended without a leader, since other groups had every position. */
+    ABANDONED,
+    /** It has ended, but a replica has acknowledged entries that it lacked then. */
+    OUTLIVED,
+    /** An operator has chosen to go on without it, and its files are kept. */
+    DISOWNED
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -37,6 +43,11 @@ public record Fate(int group, Kind kind, long term) {
 
   public static Fate of(GroupMark mark) {
     return new Fate(-mark.group(), KINDS.get((int) mark.index()), mark.term());
+  }
+
+  /** The fate that takes this one's place. */
+  public Fate then(Kind later) {
+    return new Fate(group, later, term);
   }
 
   public GroupMark asMark() {

@@ -42,7 +42,7 @@ public sealed interface Order {
   @Tag(8)
   record TransferLead(String node) implements Order {}
 
-  /** Changes nothing, and is answered like any other order with the group's tablets. */
+  /** Changes nothing, and is answered with the group's tablets. Release 0.4.0 sends it. */
   @Tag(9)
   record Describe() implements Order {}
 
@@ -53,6 +53,13 @@ public sealed interface Order {
   /** Takes positions that nobody has, on an operator's word (G15). */
   @Tag(11)
   record Adopt(TabletRoute tablet) implements Order {}
+
+  /**
+   * Undoes an {@link Adopt} whose word has lapsed, unless the tablet has ever had a guard and so
+   * may have been written to (G15). Nodes of release 0.4.0 do not know it.
+   */
+  @Tag(13)
+  record GiveBack(TabletRoute tablet) implements Order {}
 
   /** Gives the vote of {@code leaving} to {@code node}. Nodes of release 0.3.2 do not know it. */
   @Tag(12)

@@ -127,6 +127,22 @@ public sealed interface PlacementMessage {
     public static final Objected STOPPED = new Objected(0, "");
   }
 
+  /**
+   * A storage node and placement's leader compare the {@link GroupEnds} that they know of (G18).
+   *
+   * @param ends all of the sender's once the digests have differed, and otherwise none
+   */
+  @Tag(45)
+  record Ends(long digest, List<GroupEnd> ends) implements PlacementMessage {}
+
+  /** Asks whether a replica of an ended group may be set aside (G18), which {@link Done} allows. */
+  @Tag(46)
+  record Leftover(GroupMark acknowledged) implements PlacementMessage {}
+
+  /** Says that a storage node has started on a new folder, and so is not one that was drained. */
+  @Tag(47)
+  record NewFolder() implements PlacementMessage {}
+
   /** Asks what is on record against the cluster's history, and is told {@link Disputed} (G18). */
   @Tag(40)
   record GetDispute() implements PlacementMessage {}

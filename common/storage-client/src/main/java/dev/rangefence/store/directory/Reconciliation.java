@@ -29,9 +29,15 @@ public record Reconciliation(
       "two storage groups have the same keys, as after disks went back in time, so going on deletes"
           + " the copies that arrived earlier, with any writes that only they have";
 
+  /** A doubt. Dropping the earlier copies would undo some of the older groups' writes. */
+  public static final String TWO_HISTORIES =
+      "some storage groups have only keys that older groups have too, as when nodes joined after a"
+          + " snapshot that the others went back to, so the folders are of two histories";
+
   /** Whether going on would keep a part of each history. No operator's word allows that. */
   public boolean mixesHistories() {
-    return doubts.contains(DISPUTED) && doubts.contains(TWO_COPIES);
+    return doubts.contains(TWO_HISTORIES)
+        || (doubts.contains(DISPUTED) && doubts.contains(TWO_COPIES));
   }
 
   /** Whether an operator may give up every position. */

@@ -6,4 +6,9 @@ import dev.rangefence.core.Interval;
  * Which group had a tablet at one generation. A position's generation rises with every split and
  * every step of a move, so of two routes for it the one with the higher generation is the newer.
  */
-public record TabletRoute(Interval bounds, long generation, int group) {}
+public record TabletRoute(Interval bounds, long generation, int group) {
+  /** The route once a move that began at this one has succeeded: it takes two generations. */
+  public TabletRoute movedTo(int receiver) {
+    return new TabletRoute(bounds, generation + 2, receiver);
+  }
+}

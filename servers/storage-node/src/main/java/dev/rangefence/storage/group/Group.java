@@ -26,6 +26,7 @@ import dev.rangefence.storage.tablet.Tablets;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.directory.Fate;
+import dev.rangefence.store.directory.GroupLife;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.Holding;
@@ -203,7 +204,11 @@ public final class Group {
     return onLoop(() -> {
       GroupMark own = positionOf(id, replica());
       machine.unrecorded().hear(through, own);
-      replica().noteAcknowledged(new LogPosition(through.term(), through.index()));
+      if (machine.tablets().ownsAny()) {
+        // A replica that is replaying earlier terms may only not have seen the last tablet leave.
+        GroupMark entry = own.term() < through.term() ? own : through;
+        replica().noteAcknowledged(new LogPosition(entry.term(), entry.index()));
+      }
       long index = Math.min(own.index(), machine.unrecorded().recordedThrough());
       return completedFuture(GroupMark.at(id, own.term(), index));
     });
@@ -295,27 +300,19 @@ public final class Group {
    * @param ended whether the group is gone, so that no further proof can come
    */
   public CompletableFuture<Disposal> disposal(boolean ended) {
-    if (!ended) {
-      return replica().disposal(0);
-    }
-    return outside
-        .placement()
-        .exchange(new Fate(id, Fate.Kind.NONE))
-        .thenCompose(
-            fate -> fate.map(this::disposalAfter).orElseGet(() -> completedFuture(Disposal.KEEP)));
+    return ended
+        ? onLoop(() ->
+            new EndedReplica(id, replica(), machine.tablets().life() == GroupLife.RETIRED, outside)
+                .disposal())
+        : replica().disposal(0);
   }
 
-  private CompletableFuture<Disposal> disposalAfter(Fate end) {
-    if (isGivenUp(end)) {
-      return completedFuture(Disposal.DELETE);
+  /** Has this node keep the group's end, if it leads a group that has retired. */
+  public void noteEnd() {
+    LeaderReport led = leaderReport;
+    if (led != null && led.life() == GroupLife.RETIRED) {
+      replica().ancestry().thenAccept(log -> outside.ends().add(id, log));
     }
-    return replica()
-        .disposal(end.term())
-        .thenApply(it -> it == Disposal.KEEP ? Disposal.SET_ASIDE : it);
-  }
-
-  private static boolean isGivenUp(Fate end) {
-    return end.kind() == Fate.Kind.GIVEN_UP;
   }
 
   /** Closes the replica, and deletes its files or else sets them aside. */
@@ -348,6 +345,12 @@ public final class Group {
               ? completedFuture(null)
               : now.term().commit(new Command.Cede(tablet, part));
       case Order.Adopt(TabletRoute tablet) -> now.term().commit(new Command.Adopt(tablet));
+      case Order.GiveBack(TabletRoute route) ->
+          Optional.ofNullable(machine.tablets().find(route, TabletPhase.SERVING))
+                  .filter(Tablet::isUnused)
+                  .isPresent()
+              ? now.term().commit(new Command.Cede(route, route.bounds()))
+              : completedFuture(null);
       case Order.Describe _ -> completedFuture(null);
       case Order.Retire _ -> now.term().commit(new Command.Retire());
       case Order.DropGuards(boolean floorToo) ->

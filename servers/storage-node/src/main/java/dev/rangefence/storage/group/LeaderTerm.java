@@ -93,7 +93,9 @@ final class LeaderTerm {
     recorded = recorded.merge(through);
     if (!over) {
       unrecorded().noteOnRecord(through.index());
-      replica.noteAcknowledged(new LogPosition(through.term(), through.index()));
+      if (tablets().ownsAny()) {
+        replica.noteAcknowledged(new LogPosition(through.term(), through.index()));
+      }
       news.spread();
       heldReplies.release();
     }

@@ -75,6 +75,11 @@ public final class Tablet {
     return guards.isFloorLost();
   }
 
+  /** Whether no guard was ever installed here, without which nothing can be written. */
+  public boolean isUnused() {
+    return !isFloorLost() && !highestToken().isAbove(Token.NONE);
+  }
+
   public Token highestToken() {
     return guards.highest();
   }

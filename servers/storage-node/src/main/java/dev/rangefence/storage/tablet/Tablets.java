@@ -172,6 +172,11 @@ public final class Tablets {
     return tablet != null && tablet.phase.isOwned() ? tablet : null;
   }
 
+  /** If not, the group's entries hold no write that another group lacks, and it may end (G18). */
+  public boolean ownsAny() {
+    return byFirst.values().stream().anyMatch(tablet -> tablet.phase.isOwned());
+  }
+
   /** The tablet with exactly this route, if it is in one of {@code phases}. */
   public @Nullable Tablet find(TabletRoute route, TabletPhase... phases) {
     Tablet tablet = at(route.bounds().first());

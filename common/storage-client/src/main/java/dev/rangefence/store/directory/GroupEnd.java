@@ -1,0 +1,23 @@
+package dev.rangefence.store.directory;
+
+import java.util.List;
+
+/**
+ * The entries that a group's log had when the group ended, and other groups had all its tablets.
+ * The writes in those entries live on. Any other entry of that group is from another history (G18).
+ */
+public record GroupEnd(int group, List<Era> eras) {
+  /** The entries between two leaps of the term. */
+  public record Era(long firstTerm, long lastTerm, long lastIndex) {
+    boolean has(GroupMark entry) {
+      return firstTerm <= entry.term() && entry.term() <= lastTerm && entry.index() <= lastIndex;
+    }
+  }
+
+  /** Whether all that {@code mark} knows of the group had happened in this log. */
+  boolean covers(GroupMark mark) {
+    return mark.group() == group
+        && eras.stream().anyMatch(era -> mark.index() == 0 || era.has(mark))
+        && mark.promisedTerm() <= eras.getLast().lastTerm();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.rangefence.store.directory;
+
+import dev.rangefence.core.codec.Codec;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.CRC32C;
+
+/** The ends that a storage node or placement's leader knows of. One thread only. */
+public final class GroupEnds {
+  private static final Codec<GroupEnd> CODEC = Codec.of(GroupEnd.class);
+
+  private final Set<GroupEnd> ends = new LinkedHashSet<>();
+  private long digest;
+
+  /** Says whether any was new. */
+  public boolean addAll(List<GroupEnd> more) {
+    int before = ends.size();
+    for (GroupEnd end : more) {
+      if (ends.add(end)) {
+        CRC32C sum = new CRC32C();
+        sum.update(CODEC.encode(end));
+        digest += sum.getValue();
+      }
+    }
+    return ends.size() > before;
+  }
+
+  public List<GroupEnd> all() {
+    return List.copyOf(ends);
+  }
+
+  /** The same for two sets with the same ends, in any order. */
+  public long digest() {
+    return digest;
+  }
+
+  public boolean has(int group) {
+    return ends.stream().anyMatch(end -> end.group() == group);
+  }
+
+  /** Whether the mark's group has ended with all that the mark knows of. */
+  public boolean cover(GroupMark mark) {
+    return ends.stream().anyMatch(end -> end.covers(mark));
+  }
+}
