@@ -1,6 +1,6 @@
 # No deletion without proof
 
-Status: current. It closes the case that [reminders from outside a group](reminders-from-outside-a-group.md) left open.
+Status: current. It closes the case that [reminders from outside a group](reminders-from-outside-a-group.md) left open. [The ends of groups](the-ends-of-groups.md) later closed the first case under "What is left", and removed the last price.
 
 ## The problem
 

@@ -1,6 +1,7 @@
 /*
  * Rules G17 and G18 in docs/internals/protocol.md: a replica's files go only with proof that their
- * acknowledged writes live on, and a group that the plan does not know stops the cluster.
+ * acknowledged writes live on. A group that the plan does not know stops the cluster, and so does
+ * an entry that its group lacked when it ended.
  *
  * Group 0 is there from the start, and group 1 is made later. One node, the keeper, holds a replica
  * of each until it goes away. A snapshot of all other machines is taken while they run, and they may
@@ -48,6 +49,14 @@ bool away, copied, wentBack, halted;
 #define gaveAway(g) (now.stage[g] == RETIRED && now.era[g] == markEra[g])
 #endif
 
+#ifdef BUG_ENDED_GROUP_UNEXAMINED
+#define endCovers(g) true
+#elif defined(BUG_END_HAS_ONLY_ITS_LAST_ENTRY)
+#define endCovers(g) (markEra[g] < now.era[g] || hasMark(g))
+#else
+#define endCovers(g) hasMark(g)
+#endif
+
 inline assign(to, from) {
   for (i : 0 .. 1) {
     to.stage[i] = from.stage[i]; to.era[i] = from.era[i];
@@ -93,13 +102,13 @@ end:
        if
        :: now.stage[g] == PLANNED && confirms(g) -> destroy()
        :: now.stage[g] > PLANNED && gaveAway(g) -> destroy()
-       :: now.stage[g] > PLANNED && !gaveAway(g) -> open[g] = false   /* it is set aside */
+       :: now.stage[g] > PLANNED && !gaveAway(g) && endCovers(g) -> open[g] = false   /* it is set aside */
 #ifdef BUG_UNKNOWN_GROUP_IGNORED
        :: now.stage[g] == UNKNOWN -> skip
 #endif
        :: else -> halted = true; assert(wentBack)
        fi;
-       assert(halted || livesOn(g) || now.stage[g] > PLANNED)
+       assert(halted || livesOn(g))
      }
   od
 }

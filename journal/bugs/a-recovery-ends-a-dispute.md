@@ -33,11 +33,10 @@ The message is an objection for group 0, so no format changes. `relabel` removes
 - Step 3 of "Lost disks" needs `--without-missing`, and 25 s more, if a group went back to before a move.
 - So does a recovery that hears a node whose stop was out of date, such as one that was down during `disown`.
 - A controller of 0.4.0 does not know the message, so a stopped node stays stopped while one leads.
-- An operator who relabels the folders of both histories, and then agrees to drop the earlier copies, still mixes them.
+- An operator who relabels the folders of both histories, and then agrees to drop the earlier copies, [could still mix them](relabelled-histories-are-mixed.md).
 - The operator's word names no doubt, so it also covers one that arises between the command's last look and its word.
-- `lost-disks.pml` does not model the consent.
 
 ## Tests
 
 `RollbackStoriesTest.theDisputeOutlastsTheControllersDisks`, with and without the newer nodes, and `OldPlanStoriesTest.aGroupThatWentBackStopsTheClusterAndKeepsItsTabletUntilAnOperatorHasChosen`.
-`LostDisksStoriesTest` requires that nothing is dropped before the operator's word, and `StorageLossesTest` that the command asks.
+`LostDisksStoriesTest` requires that nothing is dropped before the operator's word, and `StorageLossesTest` that the command asks. `consent.pml` fails without each of the three rules.

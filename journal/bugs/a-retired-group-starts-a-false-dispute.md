@@ -1,6 +1,6 @@
 # A retired group starts a false dispute after a recovery
 
-Status: open. Found by an independent test, on real processes. It came with [no deletion without proof](../no-deletion-without-proof.md).
+Found by an independent test, on real processes. It came with [no deletion without proof](../no-deletion-without-proof.md).
 
 ## How it showed
 
@@ -9,13 +9,15 @@ When the dead node started on its folder, every key was out until `disown`, thou
 
 ## Cause
 
-The record of the retirement went with the controllers. `Reconciler.finish` ends only the ids up to the highest that it heard, so the returning group is unknown, has data and has no leader.
+The record of the retirement went with the controllers. `Reconciler.finish` ended only the ids up to the highest that it heard, so the returning group was unknown, had data and had no leader.
 
-## Why it is open
+## Fix
 
-A node that joined after a snapshot looks just the same, and must stop the cluster (`RollbackStoriesTest.alsoAfterARecoveryThatDidNotHearThem`). Ending the higher ids, as `recover` once did, would trade an outage for stale reads.
-A fix needs the retirement on record in storage, such as in the groups that took the tablets. That changes a format, and was not tried.
+A node that joined after a snapshot looked just the same, so ending the higher ids would have traded an outage for stale reads.
+The storage nodes now keep [the end of every group](../the-ends-of-groups.md), and a recovery ends just those groups. It no longer ends a lower id unseen either.
+
+A group that 0.4.0 ended has no such record, and still causes the stop.
 
 ## Test
 
-`RollbackStoriesTest.aNodeWhoseGroupsRetiredBeforeARecoveryStartsNoDispute`, which is expected to fail.
+`RollbackStoriesTest.aNodeWhoseGroupsRetiredBeforeARecoveryStartsNoDispute`.

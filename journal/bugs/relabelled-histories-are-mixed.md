@@ -1,0 +1,31 @@
+# A recovery mixed two histories that were both relabelled
+
+Found by a review of [an earlier fix](a-recovery-ends-a-dispute.md), and shown in the simulation.
+
+## How it showed
+
+Three nodes go back to a snapshot, and three that joined later keep their disks. The operator relabels all six and runs `recover --without-missing`. It drops the older groups' copies of half the tablets, and keeps their other half.
+
+## Cause
+
+The recovery refused to drop a copy only while a node remembered a dispute, and `relabel` clears that memory.
+
+## Fix
+
+The recovery now also refuses if some group has nothing but later copies of what other groups have. The others are then a whole history without it, and the operator can choose by moving folders aside.
+
+| Option | Why, or why not |
+|---|---|
+| Let `relabel` keep the memory | The histories may never have met. And one group that went back, on nodes that it shares with the others, would have no way out |
+| Compare the two copies key by key | Old deletes are forgotten, so a missing key shows nothing |
+| **Look at which groups have the copies** | Chosen. It needs no stored state |
+
+## Cost, and what is left
+
+A group that lost its latest disks cannot be recovered beside a new group that got all its tablets from it, until one of the two is moved aside.
+
+If a newer node has also brought one of the older groups up to date, the new group has keys of its own. That looks just like one history in which two groups lost their latest disks, so the operator's word still mixes them. `RollbackStoriesTest.norIfAnOlderGroupIsOfTheNewerHistory` shows it, and is expected to fail.
+
+## Tests
+
+`RollbackStoriesTest.noRecoveryMixesHistoriesThatWereBothRelabelled`, and `consent.pml`.
