@@ -23,7 +23,7 @@ We weighed these fixes, and built none.
 |---|---|---|
 | Spring hides a failed `EXEC` | To fail `MULTI`, the only reply that it reads, before the keys are known | `PlainWriteHazardsTest.aTransactionThatChangesNothingSaysSoWhereSpringLooks` |
 | `import --if-absent` brings back a deleted key | Storage that remembers every delete for good | `OvertakenImportIT.norDoesItUndoADeleteFromThen` |
-| An order of `recover --without-missing` lands after the command has ended. In the test the disks were back by then, and 105 of 200 keys were given up | A fence at the group for orders of a lapsed consent. An interrupted command could still not know which came first | `LostDisksStoriesTest.soDoesOneWhoseOrderIsHeldOnItsWay` |
+| An order of `recover --without-missing` lands after the command has ended. In the test the disks were back by then, and 105 of 200 keys were given up | A fence at the group for orders of a lapsed consent. An interrupted command could still not know which came first. It [was fixed later](a-consent-outlives-its-command.md) in another way | `LostDisksStoriesTest.soDoesOneWhoseOrderIsHeldOnItsWay` |
 | Controllers that go back to just after `create`, beside empty storage, found the cluster again. A log of two entries is enough | A word that lapses at any restart, so that a crash during a founding needs another `create` | `SecondFoundingTest` |
 | A bit that flips in a controller's snapshot before it is summed passes. The test opens a closed cluster so | A new format, which 0.4.0 could not read during an upgrade | `ClosedSnapshotTest.aBitThatFlipsBeforeASnapshotIsSummedIsNoticed` |
 | A user with one prefix can complain of a server until it is barred | Proof of the owner's silence. One complaint for each backup read would pass the test, but such a user can also make the reads | `PrefixesTest.norDoesItCountForMoreReadsThanThatUserMade` |
@@ -44,5 +44,5 @@ We weighed these fixes, and built none.
 
 ## Not reached
 
-A new replica that borrowed an older snapshot can replace a voter while it is still behind.
+A new replica that borrowed an older snapshot could replace a voter while it was still behind, which [was fixed later](a-newcomer-votes-while-it-is-behind.md).
 The limits that were missed on starved machines have no held test, since nobody has traced them.

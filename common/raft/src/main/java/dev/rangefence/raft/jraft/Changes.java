@@ -40,6 +40,7 @@ final class Changes {
   private final Supplier<Optional<String>> followed;
   private @Nullable Member learner;
   private boolean dismissed;
+  private boolean startingOver;
   private @Nullable String successor;
   private volatile List<String> voterNames = List.of();
   private volatile Membership membership = new Membership(List.of(), List.of());
@@ -101,7 +102,7 @@ final class Changes {
     return await(ready, JOIN_PATIENCE)
         .thenCompose(admitted ->
             admitted && !dismissed
-                ? change(voters -> include(voters, peer, replaced))
+                ? promote(peer, replaced)
                 : CompletableFuture.completedFuture(false))
         .whenComplete((added, failure) -> {
           learner = null;
@@ -114,9 +115,23 @@ final class Changes {
         });
   }
 
+  private CompletableFuture<Boolean> promote(PeerId peer, @Nullable String replaced) {
+    return change(voters -> include(voters, peer, replaced))
+        .thenCompose(added -> {
+          boolean again = startingOver && !added && !dismissed;
+          startingOver = false;
+          return again ? promote(peer, replaced) : CompletableFuture.completedFuture(added);
+        });
+  }
+
+  /** Has JRaft find out afresh how far a learner is, which it does only as a change begins. */
+  void startOver(String peer) {
+    startingOver |= learner != null && learner.name().equals(peer);
+  }
+
   /** Whether {@code peer} must be sent nothing. That alone ends JRaft's wait for a learner. */
   boolean isDismissed(String peer) {
-    return dismissed
+    return (dismissed || startingOver)
         && learner != null
         && learner.name().equals(peer)
         && !votersOf(node).contains(peer);

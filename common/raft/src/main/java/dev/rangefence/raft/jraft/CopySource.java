@@ -1,6 +1,7 @@
 package dev.rangefence.raft.jraft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.Roster;
 import dev.rangefence.raft.snapshot.Manifest;
@@ -19,11 +20,14 @@ import org.jspecify.annotations.Nullable;
  * <p>The peer lends only once its log has an entry of the new leader's term, so its snapshot is a
  * state that the leader's log leads through. The leader then believes that the follower has the
  * snapshot that it offered. It counts nothing as stored for that, and its next append finds where
- * the follower's log really ends.
+ * the follower's log really ends. But it would give a newcomer its vote for it, so a newcomer says
+ * that it is still behind.
  *
  * <p>Any thread may call it.
  */
 final class CopySource {
+  static final RaftMessage STILL_BEHIND = new RaftMessage.Declined("it took an older snapshot");
+
   /** Enough for a peer that has only lost an election. */
   private static final Duration LEAST_PATIENCE = Duration.ofSeconds(2);
 
@@ -69,6 +73,18 @@ final class CopySource {
         .setMeta(SnapshotAdapter.metaOf(loan.get()))
         .setUri(SnapshotAdapter.uriOf(files.peer(), loan.get()))
         .build();
+  }
+
+  /** What to tell the leader in place of JRaft's {@code answer} to its offer. */
+  RaftMessage correct(InstallSnapshotRequest offer, RaftMessage answer) {
+    boolean overstated =
+        answer instanceof RaftMessage.Reply reply
+            && reply.response().message() instanceof InstallSnapshotResponse response
+            && response.getSuccess()
+            && lastIndex.getAsLong() < offer.getMeta().getLastIncludedIndex();
+    return overstated && !offer.getMeta().getPeersList().contains(offer.getPeerId())
+        ? STILL_BEHIND
+        : answer;
   }
 
   /** A whole file has arrived, after so much more {@code work}. */

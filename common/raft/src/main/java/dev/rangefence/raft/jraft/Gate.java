@@ -154,7 +154,9 @@ final class Gate {
       // These wait for the disk, or for a whole snapshot.
       context.workers().execute(() -> response.handle(done -> handleSlowly(from, request, done)));
     }
-    return response.reply;
+    return request instanceof InstallSnapshotRequest offer
+        ? response.reply.thenApply(answer -> source.correct(offer, answer))
+        : response.reply;
   }
 
   /**
@@ -280,6 +282,9 @@ final class Gate {
   private void deliver(
       String sender, Message request, @Nullable RaftMessage answer, InvokeCallback callback) {
     if (!(answer instanceof Reply reply)) {
+      if (CopySource.STILL_BEHIND.equals(answer)) {
+        changes.startOver(sender);
+      }
       callback.complete(
           null, new RemotingException(answer == null ? "no answer" : answer.toString()));
     } else if (!counts(sender, roster.lineage(), reply.boots(), reply.response())) {

@@ -3,6 +3,7 @@ package dev.rangefence.raft.jraft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Outcome;
@@ -22,7 +23,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +40,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Execution(ExecutionMode.CONCURRENT)
 class SnapshotTest {
   private static final RaftSettings OFTEN = RaftSettings.defaults().withSnapshotLogBytes(100_000);
+
+  /** More entries than a newcomer may lack when it gets its vote. */
+  private static final int BEYOND_THE_MARGIN = 300;
 
   @TempDir Path root;
 
@@ -219,6 +225,70 @@ class SnapshotTest {
       assertThat(((DurableDiary) late.diary).restoredFrom)
           .startsWith(first.file("data/machine").toString());
     }
+  }
+
+  @Test
+  void aNewcomerThatBorrowedAnOlderSnapshotGetsNoVoteWhileItIsBehind() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
+      group.write(BEYOND_THE_MARGIN, 0);
+      outrunTheLog(group);
+      TestNode first = group.leader();
+      TestNode leaving = group.others(first).getFirst();
+      TestNode heir = group.others(first).getLast();
+      TestNode newcomer = group.newNode();
+      AtomicBoolean stuck = new AtomicBoolean(true);
+      AtomicInteger chunks = new AtomicInteger();
+      AtomicInteger laterSteps = new AtomicInteger();
+      BooleanSupplier afterTheCopy =
+          () -> newcomer.diary.restores.get() > 0 && laterSteps.incrementAndGet() > 0;
+      newcomer.open(group.founders());
+      group.losing =
+          (_, message) ->
+              switch (message) {
+                case SnapshotMessage.GetChunk wanted ->
+                    afterTheCopy.getAsBoolean()
+                        || (stuck.get() && wanted.part() >= 3 && chunks.incrementAndGet() > 0);
+                case RaftMessage.Call call when call.to().equals(newcomer.name) ->
+                    isLargeAppend(call) && afterTheCopy.getAsBoolean();
+                case RaftMessage.Call call when call.to().equals(first.name) ->
+                    isLargeAppend(call)
+                        || call.request().message() instanceof InstallSnapshotRequest;
+                default -> false;
+              };
+      first.on(it -> it.swap(leaving.name, newcomer.member));
+      group.await("the copy to get stuck", () -> chunks.get() > 0);
+      assertThat(first.replica.voterNames()).doesNotContain(newcomer.name);
+      group.cutOff.add(first.name);
+      group.await(
+          "the handover", () -> group.leader().on(it -> it.transferLeadership(heir.name)).join());
+      group.cutOff.clear();
+      group.write(1, 0);
+      group.await("the lender", () -> first.diary.lines.containsAll(group.acknowledged));
+      group.write(1, 20_000);
+      group.write(BEYOND_THE_MARGIN, 0);
+      long end = heir.replica.position().index();
+      while (lastSnapshot(heir) < end) {
+        group.write(5, 20_000);
+      }
+
+      stuck.set(false);
+      group.await(
+          "the step after the borrowed copy",
+          () -> {
+            heir.on(it -> it.swap(leaving.name, newcomer.member));
+            return laterSteps.get() > 0;
+          });
+      group.write(3, 0);
+
+      assertThat(((DurableDiary) newcomer.diary).restoredFrom)
+          .containsExactly(first.file("data/machine").toString());
+      assertThat(heir.replica.voterNames()).doesNotContain(newcomer.name);
+    }
+  }
+
+  private static boolean isLargeAppend(RaftMessage.Call call) {
+    return call.request().message() instanceof AppendEntriesRequest append
+        && append.getData().size() > 10_000;
   }
 
   @Test
