@@ -237,7 +237,7 @@ The documented 3 s are not confirmed: the replicated store's probes still took 4
 **A test that was pinned to the old term hid a loss.** We ran the controllers' `HistoryTest` on the default of 2 s, for 1,500 seeds. In seed 776, a paused server
 whose link was reset lost its lease while the database was in doubt, and with it the only knowledge of a commit. That is fixed, and the default term has its own case.
 Seeds 293, 540 and 1216 fail on one term or both, and we blame the fake database: a restarted controller's gate starts open, where the real one starts closed, and a
-rollback keeps the number of a life whose first commit it undoes. The fake has not been corrected, so that is not proven.
+rollback keeps the number of a life whose first commit it undoes. That blame was wrong: both were [bugs of the system](what-rare-seeds-found.md).
 
 | Change to a test since 2e2dba8 | Judgement |
 |---|---|

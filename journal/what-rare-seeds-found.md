@@ -43,3 +43,10 @@ What delayed the look was a cold newcomer that was barred for 30 s: see [a-slow-
 With R4 taken out, a seed failed at first, but after unrelated changes none of 1,000 did. The case needs a cut that ends within the 0.54 s after its
 lease has expired, and cuts had random lengths. More seeds would have hidden how seldom the rule was tried. The simulation now has a fault that ends the cut
 at that very moment.
+
+## A second look at seeds 293, 540 and 1216
+
+The known issues still said that the test rig had been blamed for these seeds of `HistoryTest`. They had shown the two bugs of H2 and H3 above, which were fixed then.
+
+We took both fixes out again. The three seeds still passed, since later changes have shifted their runs, so they no longer guard anything. Held cases do: two fail without the first fix, and a third fails once the second is out too.
+On 64416010, seeds 0 to 3,499 passed under both lease terms.

@@ -15,6 +15,7 @@ import dev.rangefence.placement.Decision.PutGroups;
 import dev.rangefence.placement.Decision.SetDraining;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.store.directory.Directory;
 import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupMark;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +35,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** Placement's replicated state: the storage nodes, the groups, the directory and the marks. */
 final class Plan implements StateMachine<Decision, Boolean> {
   private static final int FORMAT_VERSION = 2;
   private static final String FILE = "placement";
+
+  /** Raft sums only what was written. Release 0.4.0 neither writes nor reads this file. */
+  private static final String SUM_FILE = "placement-sum";
+
   private static final Codec<Decision> DECISIONS = Codec.of(Decision.class);
   private static final Codec<Image> IMAGE = Codec.of(Image.class);
 
@@ -248,12 +255,26 @@ final class Plan implements StateMachine<Decision, Boolean> {
             List.copyOf(marks.values()),
             List.copyOf(witnesses),
             backupMillis);
-    return folder -> Files.write(folder.resolve(FILE), IMAGE.encode(image));
+    return folder -> {
+      byte[] bytes = IMAGE.encode(image);
+      Files.write(folder.resolve(SUM_FILE), sumOf(bytes));
+      Files.write(folder.resolve(FILE), bytes);
+    };
+  }
+
+  private static byte[] sumOf(byte[] image) {
+    CRC32C sum = new CRC32C();
+    sum.update(image);
+    return ByteBuffer.allocate(Integer.BYTES).putInt((int) sum.getValue()).array();
   }
 
   @Override
   public void restore(Path folder) throws IOException {
     byte[] bytes = Files.readAllBytes(folder.resolve(FILE));
+    Path sum = folder.resolve(SUM_FILE);
+    if (Files.exists(sum) && !Arrays.equals(Files.readAllBytes(sum), sumOf(bytes))) {
+      throw new DamagedException(folder.resolve(FILE), "its checksum is wrong");
+    }
     int format = ByteBuffer.wrap(bytes).getInt();
     if (format != FORMAT_VERSION && format != 1) {
       throw new IOException(

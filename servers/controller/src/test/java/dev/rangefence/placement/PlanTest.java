@@ -56,6 +56,16 @@ final class PlanTest {
   }
 
   @Test
+  void aBitThatFlipsBeforeASnapshotIsSummedIsNoticed() throws IOException {
+    plan.snapshot().writeTo(folder);
+    byte[] bytes = Files.readAllBytes(folder.resolve("placement"));
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(folder.resolve("placement"), bytes);
+
+    assertThatThrownBy(() -> plan.restore(folder)).hasMessageContaining("checksum");
+  }
+
+  @Test
   void aLaterFormatIsRefused() throws IOException {
     Files.write(folder.resolve("placement"), new byte[] {0, 0, 0, 3});
     assertThatThrownBy(() -> plan.restore(folder)).hasMessageContaining("format 3");

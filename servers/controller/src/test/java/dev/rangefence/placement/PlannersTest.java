@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the planners make of a plan and some reports. Each node's name is one letter. */
 final class PlannersTest {
@@ -223,6 +224,18 @@ final class PlannersTest {
     assertThat(leaderSteps()).isEmpty();
     pass(Duration.ofSeconds(10));
     assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("a")));
+  }
+
+  @Test
+  @ExpectedToFail("only nodes that commit 200 writes a second count as quicker")
+  void soDoesOneThatStaysSlowUnderLightLoad() {
+    threeGroups();
+    takes("bc", 100, 5);
+    takes("a", 100, 900);
+
+    pass(Duration.ofMinutes(4));
+
+    assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("b")));
   }
 
   @Test

@@ -37,8 +37,15 @@ final class TwoHistories extends HandPlayedGroup {
 
   void play() {
     begin();
-    Moment abandoned = random.nextInt(3) == 0 ? goBackWithMemory() : goBack();
+    Moment abandoned = random.nextInt(3) == 0 ? goBackWithMemory(Duration.ofMinutes(1)) : goBack();
     goOn(random.nextInt(2));
+    returnTo(abandoned);
+  }
+
+  void playWithAYoungSnapshotOfMemory() {
+    begin();
+    Moment abandoned = goBackWithMemory(Duration.ofSeconds(10));
+    goOn(0);
     returnTo(abandoned);
   }
 
@@ -107,12 +114,12 @@ final class TwoHistories extends HandPlayedGroup {
   }
 
   /** Admission hears nothing of the abandoned writes, so it is as the snapshot had it. */
-  private Moment goBackWithMemory() {
+  private Moment goBackWithMemory(Duration age) {
     Moment snapshot = now();
     goOn(0);
     Moment abandoned = now();
     restore(snapshot, nodes);
-    process.clock().stepWall(Duration.ofMinutes(1));
+    process.clock().stepWall(age);
     settle();
     // Followers give up on a leader that is silent.
     nodes.stream()

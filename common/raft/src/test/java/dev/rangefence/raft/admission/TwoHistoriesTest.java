@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that remembers the later history keeps it and stops the group, by each part of G9. */
 public class TwoHistoriesTest {
@@ -22,6 +23,12 @@ public class TwoHistoriesTest {
   @Test
   void alsoIfTheSnapshotWasOfRunningMachines() {
     assertThat(failures("live", TwoHistories::playWithALiveSnapshot)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a short standstill passes for a pause, so both histories have one term")
+  void andIfItHeldTheirMemoryAndWasOnlySecondsOld() {
+    assertThat(failures("young", TwoHistories::playWithAYoungSnapshotOfMemory)).isEmpty();
   }
 
   @Test

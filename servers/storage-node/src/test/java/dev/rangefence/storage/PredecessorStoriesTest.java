@@ -1,0 +1,51 @@
+package dev.rangefence.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.store.directory.FormerCluster;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** G18: a cluster that was created by mistake hears a node of the one that it has displaced. */
+final class PredecessorStoriesTest {
+  private static final long FOUNDED_MILLIS = Duration.ofDays(20_000).toMillis();
+
+  @TempDir Path folder;
+
+  @Test
+  void itStops() {
+    assertThat(stopsIfCreatedAfter(Duration.ofDays(1))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("the founders' clocks say which cluster is the older one")
+  void alsoIfItsClocksWereSetBack() {
+    assertThat(stopsIfCreatedAfter(Duration.ofDays(-1))).isTrue();
+  }
+
+  private boolean stopsIfCreatedAfter(Duration byItsClocks) {
+    SimStorage storage = new SimStorage(1, folder).up();
+    SimWorld world = storage.world;
+    ClusterId mistaken = ClusterId.draw(world.random(), FOUNDED_MILLIS + byItsClocks.toMillis());
+    storage.processes.values().forEach(process -> process.affiliation().join(mistaken));
+    SimProcess node = world.process("storage-4", Role.STORAGE);
+    node.affiliation().keepOn(_ -> {}, ClusterId.draw(world.random(), FOUNDED_MILLIS));
+    Caller<FormerCluster> caller = new Caller<>(node, FormerCluster.PROTOCOL, node.loop());
+    Duration patience = Duration.ofSeconds(5);
+
+    for (String controller : SimStorage.CONTROLLERS) {
+      node.run(() ->
+          caller.call(SimWorld.addressOf(controller), new FormerCluster.StillHere(), patience));
+    }
+    world.runFor(patience);
+    return storage.disputed;
+  }
+}
