@@ -43,10 +43,17 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(180)
 final class SnapshotsIT {
+  static final ClusterSpec SPEC =
+      ClusterSpec.defaults()
+          .withFaults()
+          .withCount(Role.CONTROLLER, 1)
+          .withCount(Role.STORAGE, 1)
+          .withCount(Role.CACHE, 1)
+          .withCount(Role.GATEWAY, 0);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int CYCLES = 150;
-  private static final Key ADA = Key.of("{group}ada");
-  private static final Key SECRET = Key.of("{secret}shared");
+  static final Key ADA = Key.of("{group}ada");
+  static final Key SECRET = Key.of("{secret}shared");
   private static final List<Key> BOTH = List.of(ADA, SECRET);
   private static final String TORN = "true true";
   private static final Bytes YES = Bytes.utf8("yes");
@@ -64,14 +71,7 @@ final class SnapshotsIT {
 
   @Test
   void nobodySeesAdaInTheGroupAndTheSecretShared() throws Exception {
-    ClusterSpec spec =
-        ClusterSpec.defaults()
-            .withFaults()
-            .withCount(Role.CONTROLLER, 1)
-            .withCount(Role.STORAGE, 1)
-            .withCount(Role.CACHE, 1)
-            .withCount(Role.GATEWAY, 0);
-    try (LocalCluster cluster = LocalCluster.temporary(spec);
+    try (LocalCluster cluster = LocalCluster.temporary(SPEC);
         PortClaim ports = PortClaim.any(2);
         LinkedCache app =
             LinkedCache.builder("app", "127.0.0.1:" + ports.port(0))
@@ -175,11 +175,11 @@ final class SnapshotsIT {
     }
   }
 
-  private static List<Boolean> found(List<Versioned> answers) {
+  static List<Boolean> found(List<Versioned> answers) {
     return answers.stream().map(Versioned::found).toList();
   }
 
-  private static List<Boolean> inPlace(RangefenceClient client) {
+  static List<Boolean> inPlace(RangefenceClient client) {
     List<Boolean> found = new ArrayList<>();
     ValueReader reader =
         new ValueReader() {
@@ -198,7 +198,7 @@ final class SnapshotsIT {
     return found;
   }
 
-  private static void give(LocalCluster cluster, Key key, String server) {
+  static void give(LocalCluster cluster, Key key, String server) {
     BooleanSupplier moved =
         () ->
             cluster
