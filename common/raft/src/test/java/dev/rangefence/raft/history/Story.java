@@ -2,6 +2,7 @@ package dev.rangefence.raft.history;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.raft.Replica;
+import dev.rangefence.raft.history.Sequence.Prefix;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,7 +108,9 @@ enum Story {
       DiskImage image = trial.backUp(victim);
       trial.fabric.isolate(laggard.name());
       CompletableFuture<Void> release = leader.holdAnswers();
+      Prefix before = leader.sequence.whole();
       trial.load(true);
+      trial.giveAChanceUntil(() -> !leader.sequence.whole().equals(before));
       trial.fabric.isolate(leader.name());
       trial.rollBack(victim, image, true);
       trial.fabric.rejoin(laggard.name());

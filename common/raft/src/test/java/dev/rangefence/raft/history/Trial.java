@@ -271,8 +271,12 @@ public final class Trial implements AutoCloseable {
 
   /** Gives {@code process} the time to lead or to catch up, should the group let it. */
   void giveAChanceTo(NodeProcess process) {
-    await(CHANCE, () -> process.replica.status().trouble() == null);
+    giveAChanceUntil(() -> process.replica.status().trouble() == null);
     note(process + " says " + process.replica.status());
+  }
+
+  void giveAChanceUntil(BooleanSupplier happened) {
+    await(CHANCE, happened);
   }
 
   void runFor(Duration time) {
