@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers stand still for a while, and the application goes on reading. */
 class StallTest {
@@ -47,6 +48,20 @@ class StallTest {
 
   @Test
   void whileMostServersAreBehindALateOwnerIsWaitedFor() {
+    assertThat(keysHedgedPastALateOwner()).isLessThan(100);
+    cluster.world.runFor(ofMillis(700));
+    assertThat(reads).allMatch(read -> read.isDone() && !read.isCompletedExceptionally());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a client cannot tell starved servers from cold ones, whose backups do help",
+      withExceptions = AssertionError.class)
+  void andNoReadIsHedgedMeanwhile() {
+    assertThat(keysHedgedPastALateOwner()).isZero();
+  }
+
+  private int keysHedgedPastALateOwner() {
     cluster.loopDelayNanos = ofMillis(60).toNanos();
     readFromEach(ofMillis(900));
     readFromEach(Duration.ZERO);
@@ -56,10 +71,7 @@ class StallTest {
       reads.add(client.getAsync(Key.of("k" + i)));
       cluster.world.runFor(ofMillis(1));
     }
-
-    assertThat(keysAtBackups() - before).as("hedged keys").isLessThan(100);
-    cluster.world.runFor(ofMillis(700));
-    assertThat(reads).allMatch(read -> read.isDone() && !read.isCompletedExceptionally());
+    return keysAtBackups() - before;
   }
 
   @Test

@@ -25,6 +25,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients of a cluster on a database see while the controllers are silent (H8). */
 class DatabaseOutageTest {
@@ -117,6 +120,43 @@ class DatabaseOutageTest {
     world.runFor(ofSeconds(2));
 
     assertThat(misses).allMatch(miss -> miss.state() == Future.State.SUCCESS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void besideWritesInFlightEveryOtherKeyStaysAHitForAMinute(boolean killed) {
+    // So many that each server has one.
+    List<Key> stuck = IntStream.range(0, 48).mapToObj(i -> Key.of("stuck-" + i)).toList();
+    List<Key> others = IntStream.range(0, 50).mapToObj(i -> Key.of("other-" + i)).toList();
+    others.forEach(key -> write(key, GRANTED));
+    pauseControllers();
+    stuck.forEach(key -> client.write(key, REVOKED, Condition.always(), client.writeTimeout()));
+    world.runFor(ofMillis(50));
+    if (killed) {
+      cluster.controllers.forEach(cluster::kill);
+    }
+    world.runFor(ofSeconds(1));
+
+    for (int second = 0; second < 60; second++) {
+      stuck.forEach(client::getAsync);
+      others.forEach(key -> client.write(key, REVOKED, Condition.always(), client.writeTimeout()));
+      world.runFor(ofSeconds(1));
+      long hits = cluster.total(Count.HITS);
+      assertThat(others).map(this::read).containsOnly(GRANTED);
+      assertThat(cluster.total(Count.HITS) - hits).as("second %d", second).isEqualTo(others.size());
+    }
+    assertThatThrownBy(() -> read(stuck.getFirst())).hasMessageContaining(Gate.UNRECORDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server's 250 ms begin with its own first commit, and not with the silence",
+      withExceptions = AssertionError.class)
+  void anIdleServerRefusesAWriteASecondAfterTheyFellSilent() {
+    pauseControllers();
+    world.runFor(ofSeconds(1));
+
+    assertThat(write(DOOR, REVOKED)).isInstanceOf(WriteOutcome.Refused.class);
   }
 
   private void pauseControllers() {

@@ -63,6 +63,25 @@ class FanOutTest {
     }
   }
 
+  /** Recalling all 300 takes this owner a sixth of its time, in stalls of 27 ms. */
+  @Test
+  @ExpectedToFail(
+      value = "reads wait behind the recalls and renewals that each write causes",
+      withExceptions = AssertionError.class)
+  void aCrowdReadsAKeyThatKeepsChangingWithin25Ms() throws IOException {
+    Shape shape = new Shape(300, 2, 1000, 10, 1, 22_000, ofDays(1));
+    try (Fleet fleet = new Fleet(shape, 1)) {
+      fleet.runFor(ofSeconds(4));
+      fleet.turnToOneKey(38);
+      fleet.keepWritingThatKey(ofMillis(166));
+
+      Figures figures = fleet.runFor(ofSeconds(2));
+
+      assertThat(figures.p99Millis()).isLessThan(25);
+      assertThat(figures.writeP99Millis()).isLessThan(130);
+    }
+  }
+
   /** Unleased, the key is over three times what its owner can answer. */
   @Test
   void anOwnerThatNeedsItsLeasesGetsThemBackAfterAStall() throws IOException {
