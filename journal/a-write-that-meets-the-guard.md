@@ -26,3 +26,7 @@ We took the last two. An attempt is void only if storage itself reports the writ
 None of the 50 runs needed a second attempt.
 
 The demo also set its hold before the write, so a cache server that still had to find storage's leader would never have sent it. The hold now begins with the write's own bytes.
+
+## The pause point moved
+
+Since [the fix of merged writes](bugs/merged-writes-share-an-outcome.md), owners write through `writeInTurn`, so `PausingOwner` stops at that call. A model that had not written the change found it right, and as strict. It is the cache's only call that writes, and stands where the former one did. All writes of one call have the same keys, so the first tells. If the pause were missed, the scenario would fail.

@@ -11,6 +11,8 @@ The first three were found by independent tests on real processes, and the other
 | A file that changed during its import and was put back left its other keys behind | The hash was compared after the writes, and files are read back by name | Each 4 MiB is compared before it is written | `CheckedFileTest` |
 | A backup's file that changed after the check was restored as it was then | The read-back compares with what was read | The checksums are checked again before the seal | None |
 
+The first five fixes were later taken out together in a scratch copy, and each of the five tests failed. The four commands succeeded where they must refuse, and the changed file gave its new key.
+
 `model/shares.pml` now has two sources, and fails if they are known by name. The simulation already caught a loader that lets any source in. It missed these bugs because the command, which it does not run, names the sources.
 
 ## Options

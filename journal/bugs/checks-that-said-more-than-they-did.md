@@ -10,4 +10,4 @@ Found by a model's review of the release.
 ## Left
 
 `SnapshotsIT` and Raft's `PlantedBugsTest` still need a race to happen in real time, within 30 s and ten tries. Neither has failed in a run on record.
-A held link cannot replace the first: after 140 ms the client reads through a backup, and the race is gone.
+A held link cannot replace the first: after 140 ms the client reads through a backup, and the race is gone. [A later test](tests-that-failed-now-and-then.md#holding-the-order) holds the link to the backup too.

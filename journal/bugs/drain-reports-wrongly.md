@@ -9,4 +9,4 @@ Found by an independent test of the operator's tools, on real processes.
 
 Taking every missing node for a failure would be simpler. But the controllers forget a dead node as soon as it is empty, and that drain has succeeded.
 
-**Test.** `DrainsTest`.
+**Test.** `DrainsTest`. With the two fixes taken out again, rebuilt controllers give exit 0 and silent ones exit 3, so both of its cases fail.

@@ -52,3 +52,13 @@ and a replay that has rows to prune waits for such snapshots, and then cancels t
 
 Raft's `PlantedBugsTest` looked the likeliest, and is not. Of its ten cases, eight were caught by nine or ten of the ten seeds. The sole voter was caught by the same three seeds in two runs, and the fork by the same four and once a fifth:
 the seed decides most of it. `BatchesIT` must answer before a takeover, and took under 0.5 s of 2.7. The faults of `GatewayIT` failed seven writes, where it needs one, but nothing forces that.
+
+## Holding the order
+
+A later review took up the three tests that needed a race.
+
+- **`SnapshotsIT`.** Holding the link does work if the proxy also holds the link to the backup, from the secret's key on. `HeldSnapshotsIT` does so. Two gets are then torn every time, with a leased copy too, and three kinds of snapshot must not be. It passed ten runs of ten on three busy cores. With `ReadSet.isSnapshot` always true, all three kinds fail. The race stays as it was, since only it covers a linked cache's reads.
+- **Raft's `PlantedBugsTest`.** The sole voter needs no race: exactly the three seeds that draw a rollback catch it, and the seven that draw an empty disk do not. The fork, which five seeds caught, did have one: the leader got 100 ms to commit before its cut. The story now waits up to 5 s for that commit. JRaft's own timers are still real.
+- **`GatewayIT`** had already been given a write that starts inside its fault.
+
+The review also read most real-time tests that are new since 0.4.0. The tightest margins that it found are 2.5 s for one query and a commit in `LocksTest`, and 2 s for a step of 50 ms in the Node client's `links.test.ts`. Both are the product's own timeouts, and were left.

@@ -6,3 +6,5 @@ We first blamed a closed client's watchdog, which ran on that pool for ever. The
 Our guess is that a worker which an earlier test had started reached its idle limit of a minute while Lincheck had the JDK's classes rewritten, and left without being counted out. That would explain why it takes a slow machine. It is not proven.
 
 Each of the client's test classes now has a JVM of its own, so none runs where Lincheck has been. No test changed. The cost is a JVM's start for each class.
+
+`bin/test-all`, and so CI, gives every class of every module its own JVM. Plain `mvn verify` still shares JVMs in four other modules that use Lincheck: wire, raft, control and cache. No hang is on record there. `reuseForks` in the root's pom would cover them.

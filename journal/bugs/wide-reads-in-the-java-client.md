@@ -22,7 +22,7 @@ On real processes the 600 steps now take one further round trip. The 60,000 take
 
 ## `close()` after `drain()` waited for itself
 
-`LinkedCache.drain()` completed on the embedded server's loop, and a `close()` in its callback waited 5 s for that loop. It now completes on a thread of its own. Test: `LinkedDrainIT`.
+`LinkedCache.drain()` completed on the embedded server's loop, and a `close()` in its callback waited 5 s for that loop. It now completes on a thread of its own. Test: `LinkedDrainIT`. With the fix taken out again, it fails with the name of the server's loop.
 
 ## `names()` gave different keys one name
 
