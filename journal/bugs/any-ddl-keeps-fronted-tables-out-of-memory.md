@@ -2,7 +2,7 @@
 
 Status: fixed in part. Tests: `OtherUsersTest`, `soDoesDdlThatDoesNotNameTheTable` in `DdlTest`, and the model `front-ddl`.
 
-A review of the code found it. No generation opened while any transaction had run DDL, even `DROP TABLE IF EXISTS` of nothing. Under a snapshot from before a migration, such DDL also held up commits for 2.3 s.
+The known issues listed it. No generation opened while any transaction had run DDL, even `DROP TABLE IF EXISTS` of nothing. Under a snapshot from before a migration, such DDL also held up commits for 2.3 s.
 
 To go by the session's role would be wrong, since a function can run DDL with its owner's rights. The event triggers now go by what the command has touched.
 A table without our triggers is in no generation, and cannot get them while the DDL holds its lock. An old snapshot may hide them, so there any trigger counts. A third event trigger tells what a command has dropped.
