@@ -50,6 +50,8 @@ It now asks for writes at both ends of the rest, under the token that storage ha
 
 An heir whose term ends before the record now gives the range up, so it is granted once more. A move whose old owner's lease ends before the grant no longer falls back to that server.
 
-## What is left
+## Nobody to grant it to
 
-A new leader that hears only draining servers has nobody to grant a released range to, and fences it for nobody at once. If it dies before it hears another server, the range stays out.
+A new leader that heard only draining servers had nobody to grant a released range to, and fenced it for nobody at once. If it died before it heard another server, the range stayed out.
+Such a range is now left unfenced while its last owner's lease lives, unless that server is stopping. The fence would let nobody in. Granting it back would have changed how the log is applied, in which 0.4.0 must agree.
+A drain of that server then ends only once somebody can take the range. The test is `FallbackTest.soDoesOneThatTheNextLeaderCanGrantToNobody`.

@@ -24,4 +24,8 @@ Up to four handshakes a second for each such server. A server that takes over 3 
 
 ## Test
 
-`ClosedPortTest`. Two of its cases are expected to fail, and no fix was tried for them: a new leader forgets who is barred, and no server is barred for losing storage while a storage group is stopped. The same test found both.
+`ClosedPortTest`. The same test found that [a new leader forgot who was barred](a-new-leader-forgets-a-bar.md), and that [a stopped group hid a broken server](a-stopped-group-hides-a-broken-server.md).
+
+## Two closed ports
+
+A review of the fix found that the one other server was always the oldest. If its port was closed too, each excused the other. The leader now tries up to three in turn, those that nobody complains of first (`twoClosedPortsDoNotExcuseEachOther`).

@@ -20,6 +20,7 @@ A group of which no member reports is now said to be down or cut off. The alert 
 
 `ExpiredServersTest`, and `StorageStoriesTest.groupsThatAreOnlyCutOffFromTheControllersAreNotCalledOut`.
 
-## What is left
+## After a snapshot
 
-A controller that starts from a snapshot knows no expiry from before it, and one that replays its log counts the hour from then.
+A controller that started from a snapshot knew no expiry from before it. A snapshot now keeps them, with the time by the wall clock, in [its second file](a-new-leader-forgets-a-bar.md) (`aSnapshotKeepsItListedForTheRestOfItsHour`).
+A controller that replays its log still counts the hour from then.

@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that a link asks for, waits for or holds outlasts its user's prefix. */
 final class PrefixesTest extends Story {
@@ -189,7 +188,6 @@ final class PrefixesTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("one backup read lets a user with a prefix complain of its owner without limit")
   void norDoesItCountForMoreReadsThanThatUserMade() {
     RawClient ofB = clientOf(b);
     ofB.restrictTo("sales/");
@@ -201,6 +199,18 @@ final class PrefixesTest extends Story {
     settle();
 
     assertThat(b.owner().complaints).hasSizeLessThan(2);
+  }
+
+  @Test
+  void whateverNumberItNamesAndOnlyAsThatUsersWord() {
+    RawClient ofB = clientOf(b);
+    ofB.restrictTo("sales/");
+    Key key = Key.of("sales/k");
+    await(ofB.read(true, List.of(new RawClient.Ask(key, Version.ABSENT, false))).getFirst());
+    ofB.call(new Request.Complaint(key.position(), Integer.MAX_VALUE));
+    settle();
+
+    assertThat(b.owner().keysOnOneUsersWord).isOne();
   }
 
   private static Request.Pause pause(long reader, int termMillis) {

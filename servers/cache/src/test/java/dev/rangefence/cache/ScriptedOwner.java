@@ -35,6 +35,7 @@ final class ScriptedOwner implements Ownership {
   volatile Openness openness = Openness.OPEN;
   Runnable afterVersion = () -> {};
   final List<Long> complaints = new ArrayList<>();
+  long keysOnOneUsersWord;
   private volatile Held tenure;
   private volatile Token token;
   private volatile RangeMap map = RangeMap.EMPTY;
@@ -207,6 +208,12 @@ final class ScriptedOwner implements Ownership {
   @Override
   public void ownerSilent(long position, int keys) {
     complaints.add(position);
+  }
+
+  @Override
+  public void ownerSilentTo(String user, long position, int keys) {
+    complaints.add(position);
+    keysOnOneUsersWord += keys;
   }
 
   @Override

@@ -72,6 +72,8 @@ public final class Controller {
   private final AbsentVoters absentVoters;
   private final Absentees absentees;
   private final ExpiredServers expired;
+  private final EarlyServers earlyServers;
+  private final RemovalWatch removal;
   private final Witnesses witnesses;
   private final ControllerSettings settings;
   private final ControllerMeters meters;
@@ -115,6 +117,8 @@ public final class Controller {
     this.absentVoters = new AbsentVoters(loop.clock());
     this.absentees = new Absentees(loop.clock());
     this.expired = new ExpiredServers(loop.clock());
+    this.earlyServers = new EarlyServers(loop.clock());
+    this.removal = new RemovalWatch(self.address(), network, loop);
     this.logWitnesses = new LogWitnesses(loop.clock());
     this.witnesses = founders.size() == 1 ? soleFounder : logWitnesses;
     affiliation.stopAdopting();
@@ -199,8 +203,9 @@ public final class Controller {
         && !onDisk.equals(witnessState.cluster())) {
       return Optional.of("its folder is labelled for another cluster than its log; wipe it");
     }
-    return Optional.ofNullable(halt())
-        .map(this::advise)
+    return removal
+        .verdict()
+        .or(() -> Optional.ofNullable(halt()).map(this::advise))
         .or(() -> Optional.ofNullable(replica.status().trouble()))
         .or(() -> Optional.of("no controller leads").filter(_ -> replica.leader().isEmpty()))
         .or(() -> Optional.ofNullable(witness).map(StorageWitness::waitingFor))
@@ -287,6 +292,7 @@ public final class Controller {
   private void onSecond() {
     meters.update(machine.state(), leader);
     isolation.onSecond(leader);
+    removal.onSecond(replica.leader().isPresent(), addresses());
   }
 
   private Receiver<LeaseMessage> acceptLease(Link<LeaseMessage> link) {
@@ -302,6 +308,9 @@ public final class Controller {
     return (call, message) -> {
       if (message instanceof LeaseMessage.Hello hello) {
         logWitnesses.hear(new LogPosition(hello.seen().raftTerm(), hello.seen().index()));
+        if (witnessState().cluster() == null) {
+          earlyServers.onGreeting(hello.self().name(), link.peerVersion());
+        }
         if (!sawVouchedLeader) {
           absentees.onGreeting(hello.self().id());
         }
@@ -316,17 +325,22 @@ public final class Controller {
   }
 
   private CompletableFuture<AdminMessage> checkAndCarryOut(AdminMessage request) {
-    if (!(request instanceof AdminMessage.FinishUpgrade) || leader == null) {
-      return carryOut(request);
+    StorageWitness leading = witness;
+    if (request instanceof AdminMessage.Create && leading != null && leading.awaitsWord()) {
+      return outdatedNodes
+          .get()
+          .thenComposeAsync(found -> carryOutUnless(earlyServers.addOutdatedTo(found), request), loop);
+    } else if (request instanceof AdminMessage.FinishUpgrade && leader != null) {
+      return outdatedNodes.get().thenComposeAsync(found -> carryOutUnless(found, request), loop);
     }
-    return outdatedNodes
-        .get()
-        .thenComposeAsync(
-            found ->
-                found.isEmpty()
-                    ? carryOut(request)
-                    : completedFuture(new Refused(String.join("; ", found))),
-            loop);
+    return carryOut(request);
+  }
+
+  private CompletableFuture<AdminMessage> carryOutUnless(
+      List<String> objections, AdminMessage request) {
+    return objections.isEmpty()
+        ? carryOut(request)
+        : completedFuture(new Refused(String.join("; ", objections)));
   }
 
   private CompletableFuture<AdminMessage> carryOut(AdminMessage request) {

@@ -96,10 +96,14 @@ public final class ControllerNode implements RunningNode {
     if (placement != null) {
       controller.watchPlacement(placement::membership);
     }
-    controller.checkReleasesWith(() -> outdatedNodes(host.network()));
+    controller.checkReleasesWith(() -> outdatedNodes(host.network(), nodes));
   }
 
-  private CompletableFuture<List<String>> outdatedNodes(Network network) {
+  private CompletableFuture<List<String>> outdatedNodes(Network network, StorageNodeSurvey survey) {
+    if (controller.witnessState().cluster() == null) {
+      return ReleaseCheck.outdated(
+          network, loop, ReleaseCheck.foundersOf(controller.voters(), survey.newcomers()));
+    }
     List<Address> voters = controller.voters().stream().map(Member::address).toList();
     StorageAdmin admin = new StorageAdmin(network, loop, voters);
     return (placement == null ? completedFuture(StorageOverview.EMPTY) : admin.overview())

@@ -8,6 +8,7 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.About;
+import dev.rangefence.raft.Member;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.StorageOverview.NodeState;
 import java.time.Duration;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 
 /** Finds out by a handshake whether one node runs this release (I10). */
 final class ReleaseCheck implements Receiver<About> {
+  static final String IS_OLDER = " runs an older release";
+
   /** Within the time in which an admin request is answered. */
   private static final Duration PATIENCE = Duration.ofMillis(800);
 
@@ -36,7 +39,7 @@ final class ReleaseCheck implements Receiver<About> {
 
   static List<Node> nodesOf(List<Address> controllers, StorageOverview storage) {
     return Stream.concat(
-            controllers.stream().map(at -> new Node("the controller at " + at, at, true)),
+            controllers.stream().map(at -> controllerAt(at, true)),
             storage.nodes().stream()
                 .map(it ->
                     new Node(
@@ -44,6 +47,18 @@ final class ReleaseCheck implements Receiver<About> {
                         it.address(),
                         it.state() != NodeState.GONE && it.state() != NodeState.DRAINED)))
         .toList();
+  }
+
+  /** None need answer, since a cluster may be created before all of its nodes have started. */
+  static List<Node> foundersOf(List<Member> controllers, List<Member> storage) {
+    return Stream.concat(
+            controllers.stream().map(it -> controllerAt(it.address(), false)),
+            storage.stream().map(it -> new Node(it.name(), it.address(), false)))
+        .toList();
+  }
+
+  private static Node controllerAt(Address address, boolean needed) {
+    return new Node("the controller at " + address, address, needed);
   }
 
   /** A line for each node that is, or may be, of an older release. Call it on {@code loop}. */
@@ -64,7 +79,7 @@ final class ReleaseCheck implements Receiver<About> {
     }
     return version
         .filter(theirs -> theirs != ClusterVersion.CURRENT)
-        .map(_ -> node.name() + " runs an older release");
+        .map(_ -> node.name() + IS_OLDER);
   }
 
   @Override

@@ -17,7 +17,6 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster uses new formats only once every node knows them (I10). */
 class ClusterVersionTest extends Story {
@@ -32,7 +31,6 @@ class ClusterVersionTest extends Story {
 
   /** Either a refusal or the older version would do. */
   @Test
-  @ExpectedToFail("create takes this release's version, whatever the nodes run")
   void aNewClusterShutsOutNoNodeOfAnOlderRelease() {
     List.of(a, b, c).forEach(owner -> owner.process.crash());
     cluster.storage = new MemoryStorage();

@@ -3,6 +3,7 @@ package dev.rangefence.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.control.admin.ExpiredServer;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ExpiredServersTest extends Story {
@@ -17,6 +18,22 @@ class ExpiredServersTest extends Story {
 
     cluster.startOwner(a.name());
     cluster.runFor(seconds(2));
+    assertThat(cluster.await(cluster.admin.expiredServers())).isEmpty();
+  }
+
+  @Test
+  void aSnapshotKeepsItListedForTheRestOfItsHour() {
+    a.process.crash();
+    cluster.runUntil(this::takenOver, seconds(10));
+
+    restartFromASnapshot();
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.await(cluster.admin.expiredServers()))
+        .containsExactly(new ExpiredServer(a.name(), a.process.address()));
+
+    // Simulated clocks differ by up to an hour.
+    cluster.controllers.values().forEach(each -> each.clock().stepWall(Duration.ofHours(2)));
     assertThat(cluster.await(cluster.admin.expiredServers())).isEmpty();
   }
 

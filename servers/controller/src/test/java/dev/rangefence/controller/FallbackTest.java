@@ -487,7 +487,6 @@ class FallbackTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("a leader with nobody to give a released range to fences it for nobody")
   void soDoesOneThatTheNextLeaderCanGrantToNobody() {
     var wires = cluster.world.wires();
     wires.holdAt("*", "*", LeaseMessage.Released.class::isInstance);

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A storage group that does not answer takes out its own positions, and no others (I7, L12). */
 class SilentGroupTest extends Story {
@@ -85,7 +84,6 @@ class SilentGroupTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("a new leader that alone cannot reach one group keeps the lead")
   void aDeadOwnersRangeIsTakenOverThoughTheLeaderAloneCannotReachItsGroup() {
     silenceForControllers();
     restartControllers();

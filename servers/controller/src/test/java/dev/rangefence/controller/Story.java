@@ -63,6 +63,15 @@ abstract class Story {
     names.forEach(cluster::startController);
   }
 
+  /** Restarts all controllers, once a snapshot has replaced all that their log has now. */
+  void restartFromASnapshot() {
+    for (int i = 0; i < 200; i++) {
+      cluster.await(cluster.admin.setSharder(true));
+    }
+    killControllers();
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::startController);
+  }
+
   void killControllers() {
     List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
   }

@@ -2,24 +2,22 @@ package dev.rangefence.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.control.lease.LeaseMessage.Welcome;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server's first moments in a cluster. */
 class WelcomeTest extends Story {
   @Test
-  @ExpectedToFail("a welcome names no peer from which a map could come")
   void aServerGetsAMapThoughTheControllersDieRightAfterItsWelcome() {
+    AtomicBoolean welcomed = new AtomicBoolean();
     cluster
         .world
         .wires()
         .holdAt(
-            "*",
+            "controller-*",
             "late",
-            message ->
-                message instanceof LeaseMessage.MapChanged
-                    || message instanceof LeaseMessage.MapAt);
+            message -> welcomed.getAndSet(welcomed.get() || message instanceof Welcome));
     Owner late = cluster.startOwner("late");
     cluster.runUntil(() -> late.agent.lease().nanosLeft() > 0, seconds(5));
 

@@ -80,6 +80,11 @@ final class Wire extends ForwardingStore {
   }
 
   @Override
+  public int groupOf(long position) {
+    return tablets.groupAt(position);
+  }
+
+  @Override
   public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
     guardQuestions++;
     return read(intervals.getFirst().first(), () -> super.isGuardedFor(holder, intervals));

@@ -300,7 +300,11 @@ final class FakeReplica<C, R> implements Replica<C, R> {
     if (!group.mayApply(this)) {
       return;
     }
-    leaderHint = Optional.ofNullable(group.leader).map(leader -> leader.self);
+    // A replica may go on naming a dead leader, but cannot come to hear of one.
+    leaderHint =
+        Optional.ofNullable(group.leader)
+            .filter(leader -> !leader.dead || leaderHint.isPresent())
+            .map(leader -> leader.self);
     FakeGroup.Snapshot snapshot = group.snapshot;
     if (snapshot != null && position < snapshot.index()) {
       stepDown();

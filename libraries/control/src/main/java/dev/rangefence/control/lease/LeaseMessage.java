@@ -69,7 +69,8 @@ public sealed interface LeaseMessage {
    *
    * @param warming the server is not yet ready for ranges (M3)
    * @param leaving the server wants to hand over its ranges and end its lease
-   * @param storageTroubleAt a position for which storage has not answered it for a while (L8)
+   * @param storageTroubleAt a position for which storage has not answered it for a while (L8). If
+   *     several groups are silent, each renewal names the next
    */
   @Tag(2)
   record Renew(

@@ -471,7 +471,7 @@ final class Holdings implements GuardInstaller.Listener {
 
   @Override
   public void unanswered(long position) {
-    storageWatch.failed(position);
+    storageWatch.watch(position);
   }
 
   private void wantToken(HeldRange range, Token above) {

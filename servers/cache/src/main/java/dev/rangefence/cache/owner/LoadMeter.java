@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
@@ -31,9 +29,10 @@ final class LoadMeter {
   /** Fewer sightings than this may be chance. */
   private static final int MIN_HOT_SAMPLES = 8;
 
+  final Complaints complaints = new Complaints();
+
   private final Clock clock;
   private final Sampler work = new Sampler(4096);
-  private final Sampler complaints = new Sampler(256);
   private long periodStartNanos;
   private long shedBefore;
 
@@ -45,11 +44,6 @@ final class LoadMeter {
   /** For any thread. */
   void recordLoad(long position, int weight) {
     work.add(position, weight);
-  }
-
-  /** For any thread. */
-  void recordComplaint(long position, int keys) {
-    complaints.add(position, keys);
   }
 
   /**
@@ -71,7 +65,7 @@ final class LoadMeter {
     Samples samples = work.take();
     float total = samples.operations() / seconds;
     long[] positions = samples.positions();
-    Collection<Complaint> heard = byOwner(complaints.take(), seconds, map);
+    Collection<Complaint> heard = complaints.take(seconds, map);
     List<Complaint> reported =
         new ArrayList<>(
             slow == null
@@ -116,20 +110,6 @@ final class LoadMeter {
       from = to;
     }
     return loads;
-  }
-
-  private static Collection<Complaint> byOwner(Samples samples, float seconds, RangeMap map) {
-    Map<Long, Complaint> byOwner = new TreeMap<>();
-    for (long position : samples.positions()) {
-      CacheServer owner = map.ownerAt(position);
-      if (owner != null) {
-        byOwner.merge(
-            owner.id(),
-            new Complaint(owner.id(), samples.operations() / seconds / samples.positions().length),
-            (a, b) -> new Complaint(a.server(), a.load() + b.load()));
-      }
-    }
-    return byOwner.values();
   }
 
   private static int endOfRun(long[] positions, int from, long last) {

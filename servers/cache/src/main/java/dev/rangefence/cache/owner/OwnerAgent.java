@@ -289,7 +289,12 @@ public final class OwnerAgent implements Ownership {
 
   @Override
   public void ownerSilent(long position, int keys) {
-    load.recordComplaint(position, keys);
+    load.complaints.add(position, keys);
+  }
+
+  @Override
+  public void ownerSilentTo(String user, long position, int keys) {
+    load.complaints.add(user, position, keys);
   }
 
   @Override
@@ -363,7 +368,7 @@ public final class OwnerAgent implements Ownership {
           map.epoch(),
           warmth != null && warmth.isWarming(),
           leaving,
-          storageWatch.troubleAt(),
+          storageWatch.nextTrouble(),
           load.poll(
               holdings::rangeAt,
               map,

@@ -123,6 +123,9 @@ public interface Ownership extends AutoCloseable {
    */
   void ownerSilent(long position, int keys);
 
+  /** Like {@link #ownerSilent}, on the word of a user who may not use every key. */
+  void ownerSilentTo(String user, long position, int keys);
+
   /**
    * Hands over every range and gives up the lease. Fails within seconds if that cannot be done, for
    * want of the controllers or of storage. The server then goes on until it is closed.

@@ -7,15 +7,19 @@ import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether this server is cut off from storage (L8). After a failure it probes that
- * position until storage answers, whether or not the server still has ranges or requests. A new
- * server counts as cut off until its first answer, since it may have been given the wrong store.
+ * Finds out which storage groups this server is cut off from (L8). After a failure it probes that
+ * group until it answers, whether or not the server still has ranges or requests. A new server
+ * counts as cut off until its first answer, since it may have been given the wrong store.
  */
 final class StorageWatch {
   /** Longer than an election in storage. */
@@ -23,13 +27,23 @@ final class StorageWatch {
 
   private static final Duration PROBE_PAUSE = Duration.ofMillis(250);
 
+  /** Requests can fail in their thousands, and a sample of them finds the groups as well. */
+  private static final Duration SAMPLE_PAUSE = Duration.ofMillis(20);
+
   private final Loop loop;
   private final Store store;
-  private final AtomicBoolean probing = new AtomicBoolean();
+  private final AtomicBoolean sampled = new AtomicBoolean();
+
+  /** A position in each group that has not answered since a failure. */
+  private final Set<Long> probed = new HashSet<>();
+
+  /** Those of them that have long been silent. The first is the next to be reported. */
+  private final SequencedSet<Long> lasting = new LinkedHashSet<>();
+
   private final CompletableFuture<Void> everAnswered = new CompletableFuture<>();
   private boolean proving;
-  private long firstTroubleAt;
-  private volatile @Nullable Long troubleAt;
+  private int unprovenReports;
+  private volatile boolean anyLasting;
   private boolean closed;
 
   StorageWatch(Loop loop, Store store) {
@@ -39,9 +53,20 @@ final class StorageWatch {
 
   /** For any thread. */
   void failed(long position) {
-    if (probing.compareAndSet(false, true)) {
-      long sinceNanos = loop.clock().nanos();
-      loop.execute(() -> probe(position, sinceNanos));
+    if (sampled.compareAndSet(false, true)) {
+      loop.execute(() -> {
+        watch(position);
+        loop.schedule(SAMPLE_PAUSE, () -> sampled.set(false));
+      });
+    }
+  }
+
+  /** Like {@link #failed}, on the loop. */
+  void watch(long position) {
+    int group = store.groupOf(position);
+    if (probed.stream().noneMatch(other -> store.groupOf(other) == group)) {
+      probed.add(position);
+      probe(position, loop.clock().nanos());
     }
   }
 
@@ -57,9 +82,7 @@ final class StorageWatch {
   /** Each try is at another position, so that one silent storage group does not hold it up. */
   private void probeAnywhere() {
     if (!closed && !everAnswered.isDone()) {
-      long position = loop.random().nextLong();
-      firstTroubleAt = position;
-      read(position).thenRun(() -> everAnswered.complete(null));
+      read(loop.random().nextLong()).thenRun(() -> everAnswered.complete(null));
       loop.schedule(PROBE_PAUSE, this::probeAnywhere);
     }
   }
@@ -73,7 +96,7 @@ final class StorageWatch {
     return read(position)
         .whenComplete((_, failure) -> {
           if (failure != null) {
-            failed(position);
+            watch(position);
           }
         });
   }
@@ -83,14 +106,22 @@ final class StorageWatch {
     return store.isGuardedFor(HolderId.NOBODY, List.of(Interval.at(position)));
   }
 
-  /** A position for which storage has long been silent, if there is one. */
-  @Nullable Long troubleAt() {
-    return everAnswered.isDone() ? troubleAt : Long.valueOf(firstTroubleAt);
+  /** A position for which storage has long been silent, if any. Each call names the next group. */
+  @Nullable Long nextTrouble() {
+    if (!everAnswered.isDone()) {
+      List<List<Interval>> groups = store.byGroup(List.of(Interval.ALL));
+      return groups.get(Math.floorMod(unprovenReports++, groups.size())).getFirst().first();
+    }
+    if (lasting.isEmpty()) {
+      return null;
+    }
+    lasting.addLast(lasting.getFirst());
+    return lasting.getLast();
   }
 
   /** Whether storage has long been silent since a call failed. For any thread. */
   boolean hasLastingTrouble() {
-    return troubleAt != null;
+    return anyLasting;
   }
 
   /** Starts no further probe. */
@@ -105,13 +136,16 @@ final class StorageWatch {
     GuardInstaller.probe(store, position)
         .thenApply(answered -> answered || RestorableStore.awaitsControllers(store))
         .thenAccept(answered -> {
-          boolean lasting = loop.clock().nanos() - sinceNanos >= TROUBLE_AFTER_NANOS;
-          troubleAt = !answered && lasting ? position : null;
           if (answered) {
-            probing.set(false);
+            probed.remove(position);
+            lasting.remove(position);
           } else {
+            if (loop.clock().nanos() - sinceNanos >= TROUBLE_AFTER_NANOS) {
+              lasting.add(position);
+            }
             loop.schedule(PROBE_PAUSE, () -> probe(position, sinceNanos));
           }
+          anyLasting = !lasting.isEmpty();
         });
   }
 }

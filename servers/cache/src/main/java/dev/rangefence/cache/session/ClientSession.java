@@ -149,7 +149,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
           pauses.pause(pause, new KeyScope.Fixed(prefixes));
       case Request.RelayPause(Request.Pause pause) ->
           relayedPauses.pause(pause, permission.scope());
-      case Request.Complaint complaint -> complain(complaint);
+      case Request.Complaint complaint -> permission.complain(complaint);
       case Request.Resume(long reader) -> {
         pauses.resume(reader);
         relayedPauses.resume(reader);
@@ -173,12 +173,6 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     relayedPauses.close();
   }
 
-  void complain(Request.@Nullable Complaint complaint) {
-    if (complaint != null && permission.isBorneOut(complaint)) {
-      shared.ownership().ownerSilent(complaint.position(), Math.max(0, complaint.keys()));
-    }
-  }
-
   /**
    * Only to a server of the map, or a client could have this one dial anywhere. And not for a
    * loader, whose writes the owner would take for an application's.
@@ -186,7 +180,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private void relay(long call, Address owner) {
     if (!permission.isLoader()
         && shared.ownership().map().servers().stream().anyMatch(it -> it.address().equals(owner))) {
-      relay = new WriteRelay(link, call, owner, network, shared);
+      relay = new WriteRelay(link, call, owner, network, permission);
     } else {
       refuse(call, Refusal.WRONG_OWNER);
     }

@@ -60,6 +60,9 @@ final class Permission {
   /** Where a user with prefixes has lately read a key from this server as a backup. */
   private long @Nullable [] backupPositions;
 
+  /** How many of those reads no complaint has counted yet. */
+  private long uncountedReads;
+
   private Request.@Nullable Complaint earlyComplaint;
 
   Permission(
@@ -81,6 +84,7 @@ final class Permission {
       scope = now == null ? keys : new KeyScope.Fixed(now);
       coversAll = now != null && now.contains(Bytes.EMPTY);
       backupPositions = null;
+      uncountedReads = 0;
       earlyComplaint = null;
       endPauses.run();
       recallLeases();
@@ -204,26 +208,44 @@ final class Permission {
   }
 
   /**
-   * A complaint names a position, which tells nothing of a prefix. So that of a user with prefixes
-   * counts only beside a backup read of one of its keys there. Either may arrive first.
+   * Passes on a complaint (L8). It names a position, which tells nothing of a prefix. So that of a
+   * user with prefixes counts only beside a backup read of one of its keys there, and for no more
+   * reads than it has made. Either may arrive first.
    */
-  boolean isBorneOut(Request.Complaint complaint) {
+  void complain(Request.Complaint complaint) {
     long position = complaint.position();
-    boolean borneOut =
-        mayReadEveryKey()
-            || (backupPositions != null && backupPositions[slotOf(position)] == position);
-    earlyComplaint = borneOut ? null : complaint;
-    return borneOut;
+    int keys = Math.max(0, complaint.keys());
+    if (!mayReadEveryKey()) {
+      boolean read = backupPositions != null && backupPositions[slotOf(position)] == position;
+      keys = read ? (int) Math.min(keys, uncountedReads) : 0;
+      uncountedReads -= keys;
+      earlyComplaint = keys > 0 ? null : complaint;
+    }
+    if (keys > 0) {
+      countAgainstOwner(position, keys);
+    }
   }
 
-  /** Notes a backup read that is allowed, and returns the complaint that it bears out, if any. */
-  Request.@Nullable Complaint noteBackupRead(long position) {
+  /** Counts work that came here because this link's client could not reach the owner. */
+  void countAgainstOwner(long position, int keys) {
+    if (coversAll) {
+      ownership.ownerSilent(position, keys);
+    } else {
+      ownership.ownerSilentTo(Objects.requireNonNullElse(link.peer().user(), ""), position, keys);
+    }
+  }
+
+  /** Notes a backup read that is allowed, which may bear out a complaint. */
+  void noteBackupRead(long position) {
     if (backupPositions == null) {
       backupPositions = new long[REMEMBERED_POSITIONS];
       Arrays.setAll(backupPositions, slot -> slot + 1); // No position belongs in such a slot.
     }
     backupPositions[slotOf(position)] = position;
-    return earlyComplaint != null && earlyComplaint.position() == position ? earlyComplaint : null;
+    uncountedReads++;
+    if (earlyComplaint != null && earlyComplaint.position() == position) {
+      complain(earlyComplaint);
+    }
   }
 
   private static int slotOf(long position) {

@@ -112,7 +112,7 @@ final class ReadCall {
         toLookUp.clear(index);
         refusals.declined(index, Refusal.FORBIDDEN);
       } else if (request.backup()) {
-        session.complain(session.permission().noteBackupRead(key.position()));
+        session.permission().noteBackupRead(key.position());
       }
     }
     if (refusals.size() > 0) {

@@ -1,7 +1,6 @@
 package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.keys.Shards;
-import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
@@ -23,11 +22,12 @@ import dev.rangefence.protocol.Transaction;
 final class WriteRelay implements Receiver<CacheMessage> {
   private final Link<CacheMessage> client;
   private final Link<CacheMessage> owner;
-  private final Shared shared;
+  private final Permission permission;
 
-  WriteRelay(Link<CacheMessage> client, long call, Address to, Network network, Shared shared) {
+  WriteRelay(
+      Link<CacheMessage> client, long call, Address to, Network network, Permission permission) {
     this.client = client;
-    this.shared = shared;
+    this.permission = permission;
     this.owner = network.connect(to, CacheMessage.PROTOCOL, client.loop(), this);
     owner.send(call, new Request.Ping());
     client.pauseReads(true);
@@ -53,7 +53,7 @@ final class WriteRelay implements Receiver<CacheMessage> {
    */
   private void count(Transaction write) {
 
-    shared.ownership().ownerSilent(write.anyKey().position(), 2 * Shards.loadOf(write));
+    permission.countAgainstOwner(write.anyKey().position(), 2 * Shards.loadOf(write));
   }
 
   void close() {

@@ -147,7 +147,7 @@ final class AdminRequests {
   }
 
   private static String whyItDidNotTake(ServerRecord target) {
-    return target.storageTroubleAt == null
+    return target.storageTroubles.isEmpty()
         ? " did not take the range"
         : " cannot reach storage, so the range stays where it is";
   }

@@ -27,7 +27,8 @@ import java.util.function.Function;
  * not within a second, or there is none, the leader installs the same token itself.
  *
  * <p>Between two live leases it first waits for some server's next renewal. If it hears none, the
- * grant may never have arrived, and its fence would only keep the range from falling back (M6).
+ * grant may never have arrived, and its fence would only keep the range from falling back (M6). For
+ * the same reason, a range that nobody can take is not fenced while its last owner could serve it.
  *
  * <p>A former owner may be serving on storage's word if its lease has ended (L10), or if its
  * release was too long ago (M6). So that fence is recorded, which lets the new owner serve, only
@@ -138,12 +139,19 @@ final class Fencer implements GuardInstaller.Listener {
     if (waits < MAX_WAITS && waits <= state.ranges().unfenced().size() / RANGES_PER_WAIT) {
       leaderTerm.after(PATIENCE, () -> review(ranges, waits + 1));
     } else {
+      List<Range> spared = new ArrayList<>();
       for (Range range : ranges) {
-        if (range.owner() != CacheServer.NOBODY && state.holder(range.shownOwner()) != null) {
+        ServerRecord former = leases.get(range.shownOwner());
+        if (former != null && range.owner() != CacheServer.NOBODY) {
           awaitingRenewal.add(range);
-        } else {
+        } else if (former == null || former.leaving) {
           installIfOverdue(range);
+        } else if (state.ranges().at(range.first()).equals(range)) {
+          spared.add(range);
         }
+      }
+      if (!spared.isEmpty()) {
+        leaderTerm.after(PATIENCE, () -> review(spared, waits));
       }
     }
   }

@@ -42,6 +42,7 @@ public final class Leader {
   final ControllerSettings settings;
   final ControllerState state;
   final LeaderTerm leaderTerm;
+  final Store store;
   final Leases leases;
   final MapFeed mapFeed;
   final StorageMarker marker;
@@ -59,7 +60,6 @@ public final class Leader {
   /** Null on Rangefence's own storage. */
   @Nullable HistoryJudge history;
 
-  private final Store store;
   private final Consumer<Runnable> afterNextLook;
   private boolean vouched;
   private boolean granting;
@@ -108,8 +108,7 @@ public final class Leader {
     this.mover = new Mover(leaderTerm, state, leases, marker);
     this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
     this.frontedPrefix = new FrontedPrefix(leaderTerm, state, leases);
-    this.fitness =
-        new Fitness(leaderTerm, state.ranges(), leases, store, new PortChecks(network, loop));
+    this.fitness = new Fitness(leaderTerm, state, leases, store, new PortChecks(network, loop));
     this.loads = new Loads(state);
     this.pinned = new PinnedRanges(leaderTerm);
     this.spreader = new Spreader(this);
@@ -136,6 +135,7 @@ public final class Leader {
       spreader.start();
     });
     marker.start();
+    new DoubtWatch(leaderTerm, state, leases, store).start();
   }
 
   /** Whether ranges may be given new owners (I4, I9). */
@@ -179,7 +179,7 @@ public final class Leader {
   }
 
   /**
-   * Splits the ranges that wait for an owner or a fence at the bounds of {@code silent}, so that
+   * Splits the ranges that wait for a fit owner or a fence at the bounds of {@code silent}, so that
    * their other parts need not wait for that storage group (I7).
    */
   public void cutAround(List<Interval> silent) {
@@ -187,7 +187,8 @@ public final class Leader {
       // The last position's successor wraps round to the first, where a range starts anyway.
       for (long bound : List.of(interval.first(), interval.last() + 1)) {
         Range range = state.ranges().at(bound);
-        if (range.first() != bound && (!range.isFenced() || range.owner() == CacheServer.NOBODY)) {
+        ServerRecord owner = leases.get(range.owner());
+        if (range.first() != bound && (!range.isFenced() || owner == null || owner.unfit)) {
           mover.split(bound);
         }
       }
@@ -255,7 +256,7 @@ public final class Leader {
         leases.all().stream().filter(it -> !state.ranges().ownedBy(it.id()).isEmpty()).toList();
     return 2
             * owners.stream()
-                .filter(it -> leases.isPresent(it) && it.storageTroubleAt == null)
+                .filter(it -> leases.isPresent(it) && it.storageTroubles.isEmpty())
                 .count()
         > owners.size();
   }
@@ -294,7 +295,7 @@ public final class Leader {
     }
     server.warming = renew.warming();
     server.mapEpoch = Math.max(server.mapEpoch, renew.mapEpoch());
-    server.storageTroubleAt = renew.storageTroubleAt();
+    server.storageTroubles.onRenewal(renew.storageTroubleAt(), store);
     if (renew.mapEpoch() > state.epoch() && vouched && !renumbering) {
       // The server has maps that the controllers have forgotten. Skip their epochs (I5).
       renumbering = true;

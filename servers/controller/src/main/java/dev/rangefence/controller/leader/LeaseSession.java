@@ -35,6 +35,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
   private final Link<LeaseMessage> link;
   private @Nullable ServerRecord server;
   private boolean closed;
+  private boolean newProcess;
 
   LeaseSession(Leader leader, Link<LeaseMessage> link) {
     this.leader = leader;
@@ -117,6 +118,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
         return;
       }
     }
+    newProcess = hello.nonce() == Hello.firstNonce(Hello.processOf(hello.nonce()));
     Duration term = leader.settings.leaseTerm();
     leader
         .leaderTerm
@@ -154,6 +156,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     }
     if (leader.state.fronts()) {
       link.send(new LeaseMessage.Fronts());
+    }
+    if (newProcess) {
+      leader.mapFeed.introduce(known);
     }
     List<Grant> grants =
         leader.state.ranges().ownedBy(known.id()).stream().map(leader.state::grantOf).toList();

@@ -120,7 +120,7 @@ final class Leases {
 
   /** Whether the controllers may pick this server for a move that could wait. */
   boolean takesMoves(ServerRecord server) {
-    return stateOf(server) == State.UP && server.storageTroubleAt == null;
+    return stateOf(server) == State.UP && server.storageTroubles.isEmpty();
   }
 
   boolean hasItsAllowance(ServerRecord server) {

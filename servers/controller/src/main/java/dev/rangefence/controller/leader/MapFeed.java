@@ -44,6 +44,18 @@ final class MapFeed {
     leaderTerm.every(BUDGET_PERIOD, () -> budget = Math.min(budget, 0) + CHANGES_PER_PERIOD);
   }
 
+  /**
+   * For a process that is about to get its first welcome. It finds its peers only in a map, so it
+   * would get none if the controllers failed just after that.
+   */
+  void introduce(ServerRecord server) {
+    if (budget > 0) {
+      send(server, state.maps().since(0));
+    } else {
+      refer(server);
+    }
+  }
+
   /** For a server that has just gained or lost a range. */
   void push(ServerRecord server) {
     if (budget > 0 && server.renewing && server.mapEpoch < state.epoch()) {

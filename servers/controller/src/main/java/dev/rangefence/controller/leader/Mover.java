@@ -164,7 +164,7 @@ final class Mover {
 
   /** A target answers a prefetch only once it has reached storage, but a drain must end anyway. */
   private boolean cannotWait(ServerRecord owner, ServerRecord target) {
-    return leases.isDrained(owner) && target.storageTroubleAt != null;
+    return leases.isDrained(owner) && !target.storageTroubles.isEmpty();
   }
 
   void onPrefetched(ServerRecord sender, Interval interval) {

@@ -5,6 +5,7 @@ import dev.rangefence.core.link.ClusterQuery;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,9 +23,19 @@ final class PortChecks {
     this.loop = loop;
   }
 
-  /** If {@code other} does not answer either, the fault may be this controller's. */
-  CompletableFuture<Boolean> isClosed(ServerRecord suspect, ServerRecord other) {
-    return answers(suspect).thenCombine(answers(other), (own, others) -> others && !own);
+  /** If none of {@code others} answers either, the fault may be this controller's. */
+  CompletableFuture<Boolean> isClosed(ServerRecord suspect, List<ServerRecord> others) {
+    return answers(suspect).thenCombine(anyAnswers(others), (own, any) -> any && !own);
+  }
+
+  private CompletableFuture<Boolean> anyAnswers(List<ServerRecord> servers) {
+    return servers.isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : answers(servers.getFirst())
+            .thenCompose(answered ->
+                answered
+                    ? CompletableFuture.completedFuture(true)
+                    : anyAnswers(servers.subList(1, servers.size())));
   }
 
   private CompletableFuture<Boolean> answers(ServerRecord server) {

@@ -43,7 +43,7 @@ final class ServerRecord {
   /** The latest map that it has, or has been sent. */
   long mapEpoch;
 
-  @Nullable Long storageTroubleAt;
+  final StorageTroubles storageTroubles = new StorageTroubles();
   LoadReport report = LoadReport.IDLE;
 
   /** The smoothed load of its ranges. */

@@ -148,7 +148,7 @@ final class Spreader {
         up.addAll(leader.leases.inState(State.WARMING)); // A cold server is better than none.
       }
       List<ServerRecord> sound =
-          up.stream().filter(server -> server.storageTroubleAt == null).toList();
+          up.stream().filter(server -> server.storageTroubles.areExcused()).toList();
       List<ServerRecord> proven = sound.stream().filter(server -> !server.isOnTrial()).toList();
       enlist(
           Stream.of(proven, sound, up)
@@ -164,11 +164,14 @@ final class Spreader {
       }
       // Evening out can wait until a failure, or an overload of this controller, is over.
       boolean calm = leader.leases.all().stream().allMatch(leader.leases::isPresent);
+      List<ServerRecord> untroubled =
+          sound.stream().filter(server -> server.storageTroubles.isEmpty()).toList();
       if (leader.state.sharderOn()
-          && sound.size() > 1
+          && untroubled.size() > 1
           && calm
           && ranges.unfenced().size() < MAX_EVENING_MOVES) {
-        enlist(sound);
+        takers.clear();
+        enlist(untroubled);
         evenOut();
       }
     }
@@ -229,8 +232,14 @@ final class Spreader {
         if (source.moves >= maxMoves && !takers.isEmpty()) {
           return;
         }
-        if (leader.mover.isIdle(range)) {
-          move(range, takers.isEmpty() ? null : takers.first(), patience);
+        Outlook target = takers.isEmpty() ? null : takers.first();
+        // Moves that wait for a stopped group would take the places of those that can be made.
+        boolean futile =
+            target != null
+                && !leader.leases.isDrained(source.server)
+                && target.server.storageTroubles.keepFrom(range.interval(), leader.store);
+        if (leader.mover.isIdle(range) && !futile) {
+          move(range, target, patience);
         }
       }
     }

@@ -76,7 +76,15 @@ public sealed interface Command {
   record Merge(long position) implements Command {}
 
   @Tag(10)
-  record Drain(long lease, boolean drained) implements Command {}
+  record Drain(long lease, boolean drained) implements Command {
+    /**
+     * Notes that a lease is barred, or no longer (L8). It is a drain of the negated id, which
+     * controllers of 0.4.0 pass over, where a command that they do not know would stop them.
+     */
+    public static Drain bar(long lease, boolean barred) {
+      return new Drain(-lease, barred);
+    }
+  }
 
   @Tag(11)
   record SetSharder(boolean on) implements Command {}

@@ -12,10 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Runs a {@link ControllerState} as a replicated state machine, in memory. */
 public final class ControllerMachine implements StateMachine<Command, Long> {
   private static final String SNAPSHOT_FILE = "ledger";
+  private static final String ANNEX_FILE = "annex";
 
   /** On disk, the tag is the version of the format. */
   sealed interface Stored {}
@@ -43,6 +45,16 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   @Tag(6)
   record Version6(Version5 rest) implements Stored {}
 
+  /** A snapshot's second file, which 0.4.0 neither writes nor reads. */
+  sealed interface Annex {}
+
+  /**
+   * @param checksum of the first file as it was meant, since Raft sums only what was written
+   */
+  @Tag(1)
+  record Annex1(int checksum, ServerNotes.Image notes) implements Annex {}
+
+  private static final Codec<Annex> ANNEX = Codec.of(Annex.class);
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Command> COMMANDS = Codec.of(Command.class);
 
@@ -97,26 +109,50 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     Version5 versioned = new Version5(whole, state.closed(), state.version());
     Stored current = state.fronts() ? new Version6(versioned) : versioned;
     Stored stored = state.version() == ClusterVersion.V0_3 ? old : current;
-    return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
+    ServerNotes.Image notes = state.notes().image();
+    return folder -> {
+      byte[] bytes = STORED.encode(stored);
+      Files.write(folder.resolve(ANNEX_FILE), ANNEX.encode(new Annex1(checksum(bytes), notes)));
+      Files.write(folder.resolve(SNAPSHOT_FILE), bytes);
+    };
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C sum = new CRC32C();
+    sum.update(bytes);
+    return (int) sum.getValue();
   }
 
   @Override
   public void restore(Path folder) throws IOException {
     byte[] bytes = Files.readAllBytes(folder.resolve(SNAPSHOT_FILE));
-    state =
-        switch (STORED.decode(bytes)) {
-          case Version1(ImageOfFormat1 image) -> new ControllerState(image.convert());
-          case Version2 stored -> restored(stored, Doubts.Image.NONE, List.of());
-          case Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained) ->
-              restored(rest, doubts, drained);
-          case Version4(Version3 whole) -> restored(new Version5(whole, true, ClusterVersion.V0_3));
-          case Version5 stored -> restored(stored);
-          case Version6(Version5 rest) -> {
-            ControllerState fronting = restored(rest);
-            fronting.apply(new Command.ReserveFronted());
-            yield fronting;
-          }
-        };
+    ServerNotes.Image notes = new ServerNotes.Image(List.of(), List.of());
+    Path annexFile = folder.resolve(ANNEX_FILE);
+    if (Files.exists(annexFile)
+        && ANNEX.decode(Files.readAllBytes(annexFile)) instanceof Annex1 annex) {
+      if (annex.checksum() != checksum(bytes)) {
+        throw new IOException("the snapshot in " + folder + " is damaged");
+      }
+      notes = annex.notes();
+    }
+    state = decode(bytes);
+    state.notes().restore(notes);
+  }
+
+  private static ControllerState decode(byte[] bytes) {
+    return switch (STORED.decode(bytes)) {
+      case Version1(ImageOfFormat1 image) -> new ControllerState(image.convert());
+      case Version2 stored -> restored(stored, Doubts.Image.NONE, List.of());
+      case Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained) ->
+          restored(rest, doubts, drained);
+      case Version4(Version3 whole) -> restored(new Version5(whole, true, ClusterVersion.V0_3));
+      case Version5 stored -> restored(stored);
+      case Version6(Version5 rest) -> {
+        ControllerState fronting = restored(rest);
+        fronting.apply(new Command.ReserveFronted());
+        yield fronting;
+      }
+    };
   }
 
   private static ControllerState restored(Version5 stored) {

@@ -65,6 +65,7 @@ public final class ControllerState {
   private final RangeTable ranges = new RangeTable();
   private final MapHistory maps = new MapHistory();
   private final Doubts doubts;
+  private final ServerNotes notes = new ServerNotes();
 
   /** Those whose leases have run out, until a server of that name joins. */
   private final List<DrainedProcess> drainedProcesses = new ArrayList<>();
@@ -133,6 +134,10 @@ public final class ControllerState {
 
   public Doubts doubts() {
     return doubts;
+  }
+
+  public ServerNotes notes() {
+    return notes;
   }
 
   List<DrainedProcess> drainedProcesses() {
@@ -299,6 +304,7 @@ public final class ControllerState {
       case Command.Refresh refresh -> refresh(refresh);
       case Command.Split split -> split(split.position());
       case Command.Merge merge -> merge(merge.position());
+      case Command.Drain(long negated, boolean on) when negated < 0 -> bar(-negated, on);
       case Command.Drain drain ->
           holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
       case Command.SetSharder sharder -> sharderOn = sharder.on();
@@ -320,6 +326,14 @@ public final class ControllerState {
       maps.apply(new MapUpdate(epoch(), epoch() + 1, effects.joined, effects.spans, effects.left));
     }
     return effects;
+  }
+
+  private void bar(long lease, boolean on) {
+    if (on && holder(lease) != null) {
+      notes.barred.add(lease);
+    } else {
+      notes.barred.remove(lease);
+    }
   }
 
   private void admit(Instance instance, CommitMark mark) {
@@ -346,6 +360,7 @@ public final class ControllerState {
     if (reset.above().isAbove(lastToken)) {
       List.copyOf(ranges.all()).forEach(ranges::remove);
       holders.clear();
+      notes.barred.clear();
       doubts.set(List.of(), lastToken);
       targetRanges = 0;
       begin(reset.ranges(), reset.sharder());
@@ -422,6 +437,7 @@ public final class ControllerState {
   private void end(long lease) {
     holders.computeIfPresent(lease, (_, holder) -> holder.end());
     effects.ended.add(lease);
+    notes.barred.remove(lease);
     List.copyOf(ranges.ownedBy(lease)).forEach(range -> grant(range, NOBODY));
     forgetIfUnnamed(lease);
   }

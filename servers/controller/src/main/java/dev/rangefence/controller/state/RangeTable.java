@@ -1,6 +1,7 @@
 package dev.rangefence.controller.state;
 
 import dev.rangefence.control.lease.Claim;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.Invariant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -81,6 +82,11 @@ public final class RangeTable {
 
   public Range at(long position) {
     return Objects.requireNonNull(all.floorEntry(position), "ranges cover all").getValue();
+  }
+
+  public Collection<Range> overlapping(Interval interval) {
+    return List.copyOf(
+        all.subMap(at(interval.first()).first(), true, interval.last(), true).values());
   }
 
   /** The ranges for which {@code claim} still stands: more than one if its range was split. */

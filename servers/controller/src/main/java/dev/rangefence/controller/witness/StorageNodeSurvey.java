@@ -9,6 +9,7 @@ import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.placement.PlacementGate;
+import dev.rangefence.raft.Member;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
@@ -37,7 +38,7 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
 
   private static final int MAX_NODES = 4096;
 
-  private record Heard(@Nullable ClusterId cluster, boolean hasReplicas, long atNanos) {}
+  private record Heard(Member node, @Nullable ClusterId cluster, boolean hasReplicas, long atNanos) {}
 
   private final Affiliation affiliation;
   private final Clock clock;
@@ -118,8 +119,14 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
       // Nodes of two clusters may share a name.
       heard.put(
           node.name() + " " + node.clusterId(),
-          new Heard(node.clusterId(), !report.replicas().isEmpty(), clock.nanos()));
+          new Heard(new Member(report.name(), report.address()), node.clusterId(), !report.replicas().isEmpty(), clock.nanos()));
     }
+  }
+
+  /** The nodes that have lately reported while the controllers had no cluster. */
+  public synchronized List<Member> newcomers() {
+    forgetSilent();
+    return heard.values().stream().map(Heard::node).toList();
   }
 
   private void forgetSilent() {

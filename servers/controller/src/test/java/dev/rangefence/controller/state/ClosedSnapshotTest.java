@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ClosedSnapshotTest implements ControllerMachine.Observer {
   @ParameterizedTest
@@ -46,7 +45,6 @@ final class ClosedSnapshotTest implements ControllerMachine.Observer {
   }
 
   @Test
-  @ExpectedToFail("the file has no checksum inside, and is summed only after it was written")
   void aBitThatFlipsBeforeASnapshotIsSummedIsNoticed(@TempDir Path folder) throws IOException {
     ControllerMachine machine = new ControllerMachine(this);
     machine.state().apply(new Command.RaiseVersion(ClusterVersion.V0_4));
