@@ -28,4 +28,4 @@ An election starts the 30 s again, and forgets how often the wait had doubled.
 
 ## Tests
 
-`ClosedPortTest.aNewLeaderKeepsItBarred`, and the two after it.
+`ClosedPortTest.aNewLeaderKeepsItBarred`, and the two after it. The independent script waited for a second ban, which a closed port no longer gets, since its first does not end. Our copy waits for the first.

@@ -41,4 +41,4 @@ The first draft of the test proved nothing. Its window was idle when storage slo
 ## What is left
 
 A full window whose writes all wait for under half a second refuses none, and so does not probe. Those writes are slower than they need be.
-The simulation still lacks a general check that service does not depend on what came before.
+The simulation now has [a general check](../service-in-a-steady-state.md) that finds this bug.

@@ -329,7 +329,8 @@ public final class Controller {
     if (request instanceof AdminMessage.Create && leading != null && leading.awaitsWord()) {
       return outdatedNodes
           .get()
-          .thenComposeAsync(found -> carryOutUnless(earlyServers.addOutdatedTo(found), request), loop);
+          .thenComposeAsync(
+              found -> carryOutUnless(earlyServers.addOutdatedTo(found), request), loop);
     } else if (request instanceof AdminMessage.FinishUpgrade && leader != null) {
       return outdatedNodes.get().thenComposeAsync(found -> carryOutUnless(found, request), loop);
     }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.protocol.map.RangeMap;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -36,6 +38,15 @@ class TakeoverTest extends Story {
         .filteredOn(first -> before.backupAt(first).equals(b.agent.map().ownerAt(first)))
         .filteredOn(first -> before.backupAt(first).equals(cluster.ownerAt(first).agent.self()))
         .hasSizeGreaterThan(firsts.size() * 8 / 10);
+  }
+
+  @Test
+  void butNoSurvivorGetsMoreThanItsShare(@TempDir Path disk) {
+    cluster = new ControlPlane(1, disk, settings().withRanges(72).withSharder(false), 9);
+    cluster.owners.values().stream().limit(3).forEach(owner -> owner.process.crash());
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.status().servers()).hasSize(6).allMatch(server -> server.ranges() == 12);
   }
 
   @Test

@@ -163,7 +163,7 @@ enum OverloadTrial {
   }
 
   /** Queries for cached keys, where the servers' cores are the limit. */
-  private static Calls hits(LoadedCluster cluster) {
+  static Calls hits(LoadedCluster cluster) {
     int keys = cluster.shape.valueBytes() > 1000 ? 5000 : 15_000;
     cluster.load("k", keys);
     Calls queries = queries(cluster, "k", keys);

@@ -3,6 +3,7 @@ package dev.rangefence.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.simulation.OverloadTrial.Figure;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,14 +18,42 @@ class OverloadTrialTest {
     assertThat(run(trial, servers)).isNotEmpty().allMatch(Figure::met);
   }
 
+  /** The survivors have so little to spare that a single seed may pass by chance. */
   @Test
   @ExpectedToFail("15 s after a third of the servers died, some queries of large values still fail")
   void allQueriesAreAnsweredAgainAfterAThirdWasKilled() {
-    Simulate.silenceLogs();
-    List<Figure> figures =
-        OverloadTrial.THIRD_KILLED.run(new LoadedCluster.Shape(9, 1, 20_000, false), 1);
+    for (int seed = 1; seed <= 6; seed++) {
+      assertThat(killAThirdUnderLargeValues(seed)).allMatch(Figure::met);
+    }
+  }
 
-    assertThat(figures).allMatch(Figure::met);
+  /** The same client loses nothing if its keys are hits. */
+  @Test
+  @ExpectedToFail("a miss keeps its place in the client's window for several of the server's turns")
+  void aLightClientsMissesAreAnsweredBesideAFloodOfHits() {
+    Simulate.silenceLogs();
+    try (var cluster = new LoadedCluster(new LoadedCluster.Shape(3, 1, 500, false), 1)) {
+      cluster.load("cold", 2000);
+      cluster.nodes.caches.forEach(cluster.nodes::start);
+      cluster.world.runFor(Duration.ofSeconds(10));
+      Traffic.spreadRanges(cluster.nodes);
+      Calls hits = OverloadTrial.hits(cluster);
+      double capacity = hits.capacity(480);
+      Calls misses =
+          new Calls(cluster.world, cluster.reads(cluster.clients("light", 1), "cold", 2000, 2));
+      long startNanos = cluster.world.nowNanos();
+
+      hits.offer(4 * capacity, 12);
+      misses.offer(50, 12);
+      cluster.world.runFor(Duration.ofSeconds(18));
+
+      assertThat(misses.percentDone(new Calls.Span(startNanos, 0, 12))).isEqualTo(100);
+    }
+  }
+
+  private static List<Figure> killAThirdUnderLargeValues(long seed) {
+    Simulate.silenceLogs();
+    return OverloadTrial.THIRD_KILLED.run(new LoadedCluster.Shape(9, 1, 20_000, false), seed);
   }
 
   private static List<Figure> run(OverloadTrial trial, int servers) {

@@ -38,6 +38,9 @@ final class Spreader {
   /** Evening out starts when a share is this far from the mean, and runs until all are near it. */
   private static final double UNEVEN = 0.2;
 
+  /** How far above an even share a dead server's heir may get. It may have little to spare. */
+  private static final double HEIRS_EXCESS = 0.05;
+
   /** A plan holds up moves for 3 µs a server, so a large cluster at rest is surveyed less often. */
   private static final int SERVERS_SURVEYED_PER_TICK = 50;
 
@@ -211,9 +214,10 @@ final class Spreader {
       CacheServer backup =
           range.shownOwner() == NOBODY ? null : leader.state.maps().map().backupAt(range.first());
       Outlook heir = backup == null ? null : outlooks.get(backup.id());
+      double excess = leader.state.holder(range.shownOwner()) == null ? HEIRS_EXCESS : UNEVEN;
       return heir != null
               && takers.contains(heir)
-              && heir.share - least.share <= UNEVEN / takers.size()
+              && heir.share + range.interval().share() <= (1 + excess) / takers.size()
           ? heir
           : least;
     }

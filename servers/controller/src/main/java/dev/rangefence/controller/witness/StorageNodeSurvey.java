@@ -38,7 +38,8 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
 
   private static final int MAX_NODES = 4096;
 
-  private record Heard(Member node, @Nullable ClusterId cluster, boolean hasReplicas, long atNanos) {}
+  private record Heard(
+      Member node, @Nullable ClusterId cluster, boolean hasReplicas, long atNanos) {}
 
   private final Affiliation affiliation;
   private final Clock clock;
@@ -119,7 +120,11 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
       // Nodes of two clusters may share a name.
       heard.put(
           node.name() + " " + node.clusterId(),
-          new Heard(new Member(report.name(), report.address()), node.clusterId(), !report.replicas().isEmpty(), clock.nanos()));
+          new Heard(
+              new Member(report.name(), report.address()),
+              node.clusterId(),
+              !report.replicas().isEmpty(),
+              clock.nanos()));
     }
   }
 
