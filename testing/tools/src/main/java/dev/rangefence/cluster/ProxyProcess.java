@@ -4,6 +4,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.FaultProxy;
 import dev.rangefence.faults.Faults;
+import dev.rangefence.faults.ProxyWarmUp;
 import dev.rangefence.faults.Route;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +15,9 @@ import java.util.Map;
 
 /** The fault proxy of a local cluster, in a process of its own so that it outlives each command. */
 final class ProxyProcess {
-  private static final RoleSpec OPTIONS = new RoleSpec(1, Map.of(), List.of("-Xmx768m"), List.of());
+  /** The quick compiler's code needs no profile, and is never thrown away when traffic changes. */
+  private static final RoleSpec OPTIONS =
+      new RoleSpec(1, Map.of(), List.of("-Xmx768m", "-XX:TieredStopAtLevel=1"), List.of());
 
   private final FolderProcess process;
   private final int controlPort;
@@ -25,6 +28,7 @@ final class ProxyProcess {
   }
 
   static void main(String[] arguments) throws IOException, InterruptedException {
+    ProxyWarmUp.run();
     try (FaultProxy _ = FaultProxy.start(Integer.parseInt(arguments[0]))) {
       Thread.currentThread().join();
     }
