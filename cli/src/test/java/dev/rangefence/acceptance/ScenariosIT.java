@@ -28,7 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("scenarios")
 class ScenariosIT {
   private static final int USUAL_CORES = 8;
-  private static final Map<String, Integer> OTHER_CORES = Map.of("surplus", 16);
+
+  /** The clients of each release send the usual load, so {@code upgrade} has it twice or more. */
+  private static final Map<String, Integer> OTHER_CORES = Map.of("surplus", 16, "upgrade", 16);
 
   private static final List<String> ON_POSTGRES =
       List.of("stalled-write", "churn", "guard-loss", "controller-outage", "upgrade");
