@@ -205,6 +205,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A replica as its group's witness](a-replica-as-its-groups-witness.md) | Shipped |
 | [Reminders from outside a group](reminders-from-outside-a-group.md) | Shipped |
 | [No deletion without proof](no-deletion-without-proof.md) | Shipped |
+| [The storage nodes keep the end of every group](the-ends-of-groups.md) | Shipped |
 
 ## Backups and loading
 
@@ -300,6 +301,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A shorter build](a-shorter-build.md) | Not shipped |
 | [What became of the 56 tests that 0.3.2 expected to fail](the-56-tests-that-were-expected-to-fail.md) | Record |
 | [Testing 0.4.0 again, and then its fixes](testing-0.4.0-again.md) | Record |
+| [Service in a steady state](service-in-a-steady-state.md) | Record |
 
 ## Measuring
 
