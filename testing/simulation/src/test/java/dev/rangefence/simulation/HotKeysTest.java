@@ -25,20 +25,35 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HotKeysTest {
+  private static final int SEEDS = 10;
   private static final Key LEASED = Key.of("{hot}:leased");
   private static final Key WRITTEN = Key.of("{hot}:written");
 
+  /** The rate of reads is estimated from few samples, so one run says little about its error. */
   @Test
   void anOwnerKnowsTheRatesOfWritesAndOfReadsThatCopiesAnswer() throws IOException {
+    double meanError = 0;
+    double meanSquaredError = 0;
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      double error = estimateOfReadsFromCopies(seed) / 50_000.0 - 1;
+      meanError += error / SEEDS;
+      meanSquaredError += error * error / SEEDS;
+    }
+    assertThat(meanError).isBetween(-0.2, 0.2);
+    assertThat(Math.sqrt(meanSquaredError)).isLessThan(0.35);
+  }
+
+  /** Also checks the run's other rates. */
+  private static long estimateOfReadsFromCopies(long seed) throws IOException {
     Simulate.silenceLogs();
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
-      SimCluster cluster = new SimCluster(new SimWorld(1), disk.getPath("/raft"), new Tally());
+      SimCluster cluster = new SimCluster(new SimWorld(seed), disk.getPath("/raft"), new Tally());
       try {
-        assertThat(ratesAfterALoad(cluster))
+        List<KeyRates> rates = ratesAfterALoad(cluster);
+        assertThat(rates)
             .satisfiesExactlyInAnyOrder(
                 leased -> {
                   assertThat(leased.key()).isEqualTo(LEASED);
-                  assertThat(leased.fromCopies()).isCloseTo(50_000, withinPercentage(35));
                   assertThat(leased.reads()).isCloseTo(leased.fromCopies(), withinPercentage(1));
                   assertThat(leased.writes()).isZero();
                 },
@@ -47,6 +62,7 @@ class HotKeysTest {
                   assertThat(written.writes()).isCloseTo(20, withinPercentage(10));
                   assertThat(written.reads()).isZero();
                 });
+        return rates.stream().mapToLong(KeyRates::fromCopies).sum();
       } finally {
         cluster.close();
       }

@@ -4,7 +4,6 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.FaultProxy;
 import dev.rangefence.faults.Faults;
-import dev.rangefence.faults.ProxyWarmUp;
 import dev.rangefence.faults.Route;
 import java.io.IOException;
 import java.io.UncheckedIOException;

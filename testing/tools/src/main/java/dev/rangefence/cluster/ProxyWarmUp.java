@@ -1,7 +1,10 @@
-package dev.rangefence.faults;
+package dev.rangefence.cluster;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.faults.FaultProxy;
+import dev.rangefence.faults.Faults;
+import dev.rangefence.faults.Route;
 import dev.rangefence.node.PortClaim;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,13 +15,13 @@ import java.net.Socket;
  * Has the JVM compile the proxy's code, on a scratch proxy. All of a cluster's traffic passes its
  * few threads, so a cold proxy would add seconds to the first reads.
  */
-public final class ProxyWarmUp {
+final class ProxyWarmUp {
   private static final int CHUNKS = 20_000;
   private static final int CHUNK_BYTES = 200;
 
   private ProxyWarmUp() {}
 
-  public static void run() throws IOException {
+  static void run() throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (PortClaim ports = PortClaim.any(1);
         FaultProxy proxy = FaultProxy.start(0);
