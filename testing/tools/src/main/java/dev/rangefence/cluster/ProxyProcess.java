@@ -14,9 +14,11 @@ import java.util.Map;
 
 /** The fault proxy of a local cluster, in a process of its own so that it outlives each command. */
 final class ProxyProcess {
-  /** The quick compiler's code needs no profile, and is never thrown away when traffic changes. */
-  private static final RoleSpec OPTIONS =
-      new RoleSpec(1, Map.of(), List.of("-Xmx768m", "-XX:TieredStopAtLevel=1"), List.of());
+  /** With a carrier thread for each core, waking them takes most of the proxy's CPU. */
+  private static final List<String> JVM_OPTIONS =
+      List.of("-Xmx768m", "-Djdk.virtualThreadScheduler.parallelism=2");
+
+  private static final RoleSpec OPTIONS = new RoleSpec(1, Map.of(), JVM_OPTIONS, List.of());
 
   private final FolderProcess process;
   private final int controlPort;
@@ -27,7 +29,6 @@ final class ProxyProcess {
   }
 
   static void main(String[] arguments) throws IOException, InterruptedException {
-    ProxyWarmUp.run();
     try (FaultProxy _ = FaultProxy.start(Integer.parseInt(arguments[0]))) {
       Thread.currentThread().join();
     }

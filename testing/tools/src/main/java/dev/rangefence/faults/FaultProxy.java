@@ -2,54 +2,48 @@ package dev.rangefence.faults;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.codec.MalformedException;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import dev.rangefence.net.internal.Preamble;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
+import java.util.concurrent.Semaphore;
 
 /**
  * Relays one loopback port for each node of a local cluster, under the rules that {@link Faults}
  * sets. The transport's preamble says who opened a connection; all that follows is opaque here, so
  * faults work under TLS too. Its threads do not keep a process alive.
- *
- * <p>Event loops serve every ready socket in turn, so no connection waits for long behind others.
- * Virtual threads do not: while their carriers are busy, a new one may not start for seconds.
  */
 public final class FaultProxy implements AutoCloseable {
   private static final Logger LOG = System.getLogger(FaultProxy.class.getName());
-  private static final int LOOPS = 2;
+  private static final int MAX_KEPT_BYTES = 256 << 20;
+  private static final int PREAMBLE_READ_BYTES = 512;
+  private static final int GREETING_MILLIS = 30_000;
   private static final int BACKLOG = 1024;
 
+  private interface Handler {
+    void serve(Socket socket) throws IOException, InterruptedException;
+  }
+
   private final RulesInForce inForce = new RulesInForce();
-  private final AtomicLong queuedInAllBytes = new AtomicLong();
-  private final Map<Address, AtomicReference<Route>> routes = new HashMap<>();
-  private final ThreadFactory threads = new DefaultThreadFactory("fault-proxy", true);
+  private final Semaphore room = new Semaphore(MAX_KEPT_BYTES);
+  private final Map<Address, Route> routes = new HashMap<>();
+  private final List<ServerSocket> listeners = new ArrayList<>();
   private final ServerSocket control;
-  private final EventLoopGroup loops;
 
   private FaultProxy(int controlPort) throws IOException {
-    control = new ServerSocket(controlPort, BACKLOG, hostOf(Address.loopback(controlPort)));
-    loops = new MultiThreadIoEventLoopGroup(LOOPS, threads, NioIoHandler.newFactory());
-    threads.newThread(this::takeCommands).start();
+    control = listen(Address.loopback(controlPort), this::answer);
   }
 
   /** Starts with no routes, and takes commands on a loopback port. Port 0 picks a free one. */
@@ -61,29 +55,30 @@ public final class FaultProxy implements AutoCloseable {
     return Address.loopback(control.getLocalPort());
   }
 
-  private static InetAddress hostOf(Address address) {
+  private static ServerSocket listen(Address address, Handler handler) throws IOException {
     InetAddress host = InetAddress.ofLiteral(address.host());
     if (!host.isLoopbackAddress()) {
       throw new IllegalArgumentException("the proxy listens on loopback only");
     }
-    return host;
-  }
-
-  private void takeCommands() {
-    while (!control.isClosed()) {
-      try {
-        Socket accepted = control.accept();
-        threads.newThread(() -> serve(accepted)).start();
-      } catch (IOException e) {
-        LOG.log(Level.DEBUG, "could not accept a connection", e);
+    ServerSocket server = new ServerSocket(address.port(), BACKLOG, host);
+    Thread.startVirtualThread(() -> {
+      while (!server.isClosed()) {
+        try {
+          Socket accepted = server.accept();
+          Thread.startVirtualThread(() -> serve(accepted, handler));
+        } catch (IOException e) {
+          LOG.log(Level.DEBUG, "could not accept a connection", e);
+        }
       }
-    }
+    });
+    return server;
   }
 
-  private void serve(Socket accepted) {
+  private static void serve(Socket accepted, Handler handler) {
     try (accepted) {
-      answer(accepted);
-    } catch (IOException | MalformedException e) {
+      accepted.setSoTimeout(GREETING_MILLIS);
+      handler.serve(accepted);
+    } catch (IOException | MalformedException | InterruptedException e) {
       LOG.log(Level.DEBUG, "dropped a connection", e);
     }
   }
@@ -115,59 +110,44 @@ public final class FaultProxy implements AutoCloseable {
   }
 
   private synchronized void addRoute(Route route) throws IOException {
-    AtomicReference<Route> current = routes.get(route.address());
-    if (current == null) {
-      current = new AtomicReference<>(route);
-      listen(route.address(), current::get);
-      routes.put(route.address(), current);
+    Address address = route.address();
+    Route former = routes.get(address);
+    if (former == null) {
+      listeners.add(listen(address, socket -> relay(routeAt(address), socket)));
+    } else if (!former.node().equals(route.node())) {
+      throw new IllegalArgumentException("that address leads to " + former.node().name());
     }
-    Party node = Objects.requireNonNull(current.get()).node();
-    if (!node.equals(route.node())) {
-      throw new IllegalArgumentException("that address leads to " + node.name());
-    }
-    current.set(route);
+    routes.put(address, route);
   }
 
-  private void listen(Address address, Supplier<Route> route) throws IOException {
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loops)
-            .channel(NioServerSocketChannel.class)
-            .childHandler(
-                new ChannelInitializer<SocketChannel>() {
-                  @Override
-                  protected void initChannel(SocketChannel accepted) {
-                    greet(route.get(), accepted);
-                  }
-                })
-            .bind(hostOf(address), address.port())
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new IOException(bound.cause().getMessage(), bound.cause());
-    }
+  private synchronized Route routeAt(Address address) {
+    return Objects.requireNonNull(routes.get(address));
   }
 
-  private void greet(Route route, SocketChannel accepted) {
-    Connection.fixReadSize(accepted);
-    Party sender = route.sender();
-    if (sender == null) {
-      accepted.pipeline().addLast(new Greeting(caller -> relay(route, caller, accepted)));
-    } else {
-      relay(route, sender, accepted);
+  private void relay(Route route, Socket socket) throws IOException, InterruptedException {
+    Party caller = route.sender();
+    ByteBuf head = Unpooled.buffer();
+    while (caller == null) {
+      if (head.writeBytes(socket.getInputStream(), PREAMBLE_READ_BYTES) < 0) {
+        throw new EOFException("no preamble");
+      }
+      Preamble preamble = Preamble.read(head.duplicate());
+      caller = preamble == null ? null : new Party(preamble.name(), preamble.role());
+    }
+    socket.setSoTimeout(0);
+    Connection connection = new Connection(caller, socket, route.node(), room);
+    try (connection) {
+      inForce.attach(connection);
+      connection.relay(route.target(), ByteBufUtil.getBytes(head), inForce::inspect);
+    } finally {
+      inForce.detach(connection);
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
-  private void relay(Route route, Party caller, SocketChannel accepted) {
-    Connection connection = new Connection(caller, accepted, route.node(), queuedInAllBytes);
-    inForce.attach(connection);
-    connection.relay(route.target(), inForce::inspect).thenRun(() -> inForce.detach(connection));
-  }
-
-  /** Closes every connection too. */
   @Override
-  public void close() throws IOException {
-    control.close();
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  public synchronized void close() {
+    Sockets.close(control);
+    listeners.forEach(Sockets::close);
+    inForce.closeAll();
   }
 }

@@ -1,171 +1,161 @@
 package dev.rangefence.faults;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.rangefence.faults.Rule.Effect;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
+import java.net.Socket;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One direction of a relayed connection. Bytes pass through a queue, so that they outlive their
- * sender. The end of the stream is queued like any other chunk, and so crosses a faulty link no
- * sooner than data would.
+ * One direction of a relayed connection. One thread reads into a queue and another delivers from
+ * it, so that bytes outlive their sender. The end of the stream is queued like any other chunk, and
+ * so crosses a faulty link no sooner than data would.
  *
- * <p>A pipe with no room stops reading, and its sender feels that as it would a slow network. Any
- * thread may change its rules. All else happens on the event loop of its two sockets.
+ * <p>A pipe with no room stops reading, and its sender feels that as it would a slow network.
  */
 final class Pipe {
   static final int MAX_QUEUED_BYTES = 32 << 20;
-  private static final int MAX_QUEUED_IN_ALL_BYTES = 256 << 20;
-  private static final int HEALTHY_QUEUED_BYTES = 64 << 10;
+  private static final int READ_BYTES = 64 << 10;
 
   /** Empty bytes are the end of the stream. */
-  private record Chunk(byte[] bytes, long readNanos, long crossedNanos) {}
+  private record Chunk(byte[] bytes, long readNanos, long crossedNanos, int charged) {}
 
   final Party sender;
   final Party receiver;
-
-  /** Completes once the end of the stream has crossed. */
-  final CompletableFuture<Void> finished = new CompletableFuture<>();
-
-  private final SocketChannel source;
-  private final SocketChannel sink;
-  private final AtomicLong queuedInAllBytes;
+  private final Socket source;
+  private final Socket sink;
+  private final Semaphore sharedRoom;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
   private final ArrayDeque<Chunk> queue = new ArrayDeque<>();
   private long queuedBytes;
   private @Nullable Rule fault;
   private @Nullable Bottleneck bottleneck;
-  private @Nullable Future<?> timer;
-  private boolean sinkIsReady;
-  private boolean sourceHasEnded;
   private boolean stranded;
   private boolean lostBytes;
 
   /**
-   * @param queuedInAllBytes what the pipes of a proxy keep back together
+   * @param sharedRoom one permit for each byte that the pipes of a proxy may keep back together
    */
-  Pipe(
-      Party sender,
-      SocketChannel source,
-      Party receiver,
-      SocketChannel sink,
-      AtomicLong queuedInAllBytes) {
+  Pipe(Party sender, Socket source, Party receiver, Socket sink, Semaphore sharedRoom) {
     this.sender = sender;
     this.source = source;
     this.receiver = receiver;
     this.sink = sink;
-    this.queuedInAllBytes = queuedInAllBytes;
+    this.sharedRoom = sharedRoom;
   }
 
-  synchronized void obey(List<Rule> rules, Bottleneck shared) {
-    bottleneck = shared;
-    fault =
-        rules.stream()
-            .filter(rule -> rule.appliesTo(sender, receiver))
-            .max(Comparator.comparing(Rule::effect).thenComparingLong(Rule::delayNanos))
-            .orElse(null);
-    sink.eventLoop().execute(this::deliver);
+  void obey(List<Rule> rules, Bottleneck shared) {
+    change(() -> {
+      bottleneck = shared;
+      fault =
+          rules.stream()
+              .filter(rule -> rule.appliesTo(sender, receiver))
+              .max(Comparator.comparing(Rule::effect).thenComparingLong(Rule::delayNanos))
+              .orElse(null);
+    });
   }
 
   /**
    * Keeps what is queued until {@link #release}, whatever the rules, and hangs up on the sender.
    */
-  synchronized void strand() {
-    stranded = true;
-    source.close();
+  void strand() {
+    change(() -> stranded = true);
+    Sockets.close(source);
   }
 
-  synchronized void release() {
-    stranded = false;
-    sink.eventLoop().execute(this::deliver);
+  void release() {
+    change(() -> stranded = false);
   }
 
-  /** Takes what the sender sent, or no bytes once it has gone. */
-  synchronized void accept(byte[] bytes) {
-    if (sourceHasEnded) {
-      return;
+  /** Reads until the sender is gone. {@code head} is what was already read from it. */
+  void read(byte[] head, BiConsumer<Pipe, byte[]> inspector) {
+    byte[] buffer = new byte[READ_BYTES];
+    if (head.length > 0) {
+      enqueue(head);
     }
-    sourceHasEnded = bytes.length == 0;
-    if (bytes.length > 0 && (lostBytes || is(Effect.CUT))) {
-      lostBytes = true;
-    } else {
-      queue.add(new Chunk(bytes, System.nanoTime(), crossedNanos(bytes.length)));
-      count(bytes.length);
-    }
-    deliver();
+    byte[] bytes;
+    do {
+      bytes = Arrays.copyOf(buffer, Sockets.readOrEnd(source, buffer));
+      inspector.accept(this, bytes);
+      enqueue(bytes);
+    } while (bytes.length > 0);
   }
 
-  /** The sink has connected or taken the last chunk, or has failed to. */
-  synchronized void onSinkReady() {
-    sinkIsReady = true;
-    deliver();
-  }
-
-  private synchronized void deliver() {
-    if (timer != null) {
-      timer.cancel(false);
-      timer = null;
-    }
-    while (timer == null && mayDeliver()) {
-      Chunk next = queue.peek();
-      long waitNanos = next == null ? 0 : dueNanos(next) - System.nanoTime();
-      if (next == null) {
-        // A stream with a gap in it would be garbage, so the connection ends at the gap.
-        write(new byte[0]);
-        source.close();
-      } else if (waitNanos > 0) {
-        timer = sink.eventLoop().schedule(this::deliver, waitNanos, NANOSECONDS);
-      } else {
-        queue.remove();
-        count(-next.bytes.length);
-        write(next.bytes);
+  /** Delivers until the end of the stream has crossed. */
+  void deliver() throws InterruptedException {
+    for (byte[] bytes = dequeue(); bytes.length > 0; bytes = dequeue()) {
+      try {
+        sink.getOutputStream().write(bytes);
+      } catch (IOException _) {
+        // Go on draining: the other direction may still hold bytes for this pipe's sender.
       }
     }
-    source.config().setAutoRead(!sourceHasEnded && hasRoom());
+    Sockets.finishWriting(sink);
   }
 
-  private boolean mayDeliver() {
-    boolean blocked = stranded || is(Effect.HOLD) || is(Effect.CUT);
-    return sinkIsReady && !blocked && (lostBytes || !queue.isEmpty());
-  }
-
-  /** A failed write changes nothing: the other direction may still hold bytes for the sender. */
-  private void write(byte[] bytes) {
-    sinkIsReady = false;
-    ChannelFuture written = sink.writeAndFlush(Unpooled.wrappedBuffer(bytes));
-    if (bytes.length == 0) {
-      // Unlike a close, this cannot reset the connection and destroy what the peer has yet to read.
-      written.addListener(_ -> sink.shutdownOutput().addListener(_ -> finished.complete(null)));
-    } else if (written.isDone()) {
-      sinkIsReady = true;
-    } else {
-      written.addListener(_ -> onSinkReady());
+  private void enqueue(byte[] bytes) {
+    lock.lock();
+    try {
+      // An empty queue always takes one chunk, so that no pipe waits for another to heal.
+      boolean charged = false;
+      while (!queue.isEmpty() && bytes.length > 0 && !charged) {
+        long limit = fault != null ? MAX_QUEUED_BYTES : READ_BYTES;
+        charged = queuedBytes < limit && sharedRoom.tryAcquire(bytes.length);
+        if (!charged) {
+          changed.awaitUninterruptibly();
+        }
+      }
+      if (bytes.length > 0 && (lostBytes || is(Effect.CUT))) {
+        lostBytes = true;
+        sharedRoom.release(charged ? bytes.length : 0);
+      } else {
+        queue.add(
+            new Chunk(
+                bytes, System.nanoTime(), crossedNanos(bytes.length), charged ? bytes.length : 0));
+        queuedBytes += bytes.length;
+      }
+      changed.signalAll();
+    } finally {
+      lock.unlock();
     }
   }
 
-  /** An empty queue always takes one chunk, so that no pipe waits for another to heal. */
-  private boolean hasRoom() {
-    long limit = fault == null ? HEALTHY_QUEUED_BYTES : MAX_QUEUED_BYTES;
-    return queue.isEmpty()
-        || (queuedBytes < limit && queuedInAllBytes.get() < MAX_QUEUED_IN_ALL_BYTES);
-  }
-
-  private void count(int bytes) {
-    queuedBytes += bytes;
-    queuedInAllBytes.addAndGet(bytes);
-  }
-
-  private long dueNanos(Chunk chunk) {
-    long delayNanos = fault == null ? 0 : fault.delayNanos();
-    return is(Effect.THROTTLE) ? chunk.crossedNanos : chunk.readNanos + delayNanos;
+  private byte[] dequeue() throws InterruptedException {
+    lock.lock();
+    try {
+      while (true) {
+        Chunk next = queue.peek();
+        if (stranded || is(Effect.HOLD) || is(Effect.CUT) || (next == null && !lostBytes)) {
+          changed.await();
+        } else if (next == null) {
+          // A stream with a gap in it would be garbage, so the connection ends at the gap.
+          Sockets.close(source);
+          return new byte[0];
+        } else {
+          long delayNanos = fault == null ? 0 : fault.delayNanos();
+          long dueNanos = is(Effect.THROTTLE) ? next.crossedNanos : next.readNanos + delayNanos;
+          long waitNanos = dueNanos - System.nanoTime();
+          if (waitNanos <= 0) {
+            queue.remove();
+            queuedBytes -= next.bytes.length;
+            sharedRoom.release(next.charged);
+            changed.signalAll();
+            return next.bytes;
+          }
+          changed.awaitNanos(waitNanos);
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   private long crossedNanos(int bytes) {
@@ -176,5 +166,15 @@ final class Pipe {
 
   private boolean is(Effect effect) {
     return fault != null && fault.effect() == effect;
+  }
+
+  private void change(Runnable change) {
+    lock.lock();
+    try {
+      change.run();
+      changed.signalAll();
+    } finally {
+      lock.unlock();
+    }
   }
 }

@@ -85,6 +85,11 @@ final class RulesInForce {
     }
   }
 
+  synchronized void closeAll() {
+    connections.forEach(Connection::close);
+    heal();
+  }
+
   private void publish() {
     List<Rule> inForce = rules();
     connections.forEach(
