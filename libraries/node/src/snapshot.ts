@@ -1,18 +1,19 @@
 import type { Entry, Key, Listing } from "./answers.js";
 import { ReadError } from "./errors.js";
 import { type Answers, type Clause, distinct, type ListOptions, Reader } from "./reader.js";
-import { mayGoUnheard, outsideAnyRun, Run } from "./runs.js";
 
 type Send = (words: Key[]) => Promise<unknown>;
 
 export const CLAUSES_IN_A_COMMAND = 1024;
 
-/** How long the helpers of a discarded run get to wind down. */
-const WINDING_DOWN_MILLIS = 60_000;
+/** A rerun rejects calls that the function has not awaited yet. Node would exit on those. */
+function mayGoUnheard<T>(call: Promise<T>): Promise<T> {
+  call.catch(() => {});
+  return call;
+}
 
 /** One run's view. Calls that are made side by side travel as one step. */
 class Snapshot extends Reader {
-  readonly run = new Run();
   #changed = false;
   #ended = false;
   #waiting: Clause[][] = [];
@@ -59,13 +60,11 @@ class Snapshot extends Reader {
     const unread = distinct(this.#waiting.splice(0).flat()).filter(({ id }) => !this.known.has(id));
     while (unread.length > 0 && !this.#changed) {
       const part = unread.splice(0, CLAUSES_IN_A_COMMAND);
-      const command = ["RF.STEP", this.token, ...part.flatMap(({ words }) => words)];
-      const reply = await outsideAnyRun(() => this.send(command));
+      const reply = await this.send(["RF.STEP", this.token, ...part.flatMap(({ words }) => words)]);
       const [token, earlier, answers] = reply as [Buffer, unknown[] | null, unknown[]];
       this.token = token;
       if (earlier !== null) {
         this.#changed = true;
-        this.run.discard(WINDING_DOWN_MILLIS);
         this.known = new Map([...this.known.keys()].map((id, i) => [id, earlier[i]]));
       }
       for (const [i, { id }] of part.entries()) {
@@ -90,7 +89,7 @@ export async function readInSteps<T>(send: Send, reader: (view: Reader) => Promi
   let view = new Snapshot(send, "0", new Map());
   for (;;) {
     try {
-      const result = await view.run.enter(() => reader(view));
+      const result = await reader(view);
       if (view.end()) {
         return result;
       }
