@@ -71,9 +71,15 @@ final class CommitWatch {
     if (probe == null || probe.answer.isDone()) {
       probe = probes.offer(instance);
       if (probe != null) {
-        probe.answer.thenRun(() -> reviewsSinceCommit.set(0));
+        probe.answer.whenComplete((_, failure) -> onProbeEnd(failure == null));
       }
     }
+  }
+
+  /** A commit hangs without its standby. One that fails sooner, as for a lock, shows no stall. */
+  private void onProbeEnd(boolean committed) {
+    reviewsSinceCommit.updateAndGet(
+        reviews -> committed || reviews <= REVIEWS_WITHOUT_A_COMMIT ? 0 : reviews);
   }
 
   /** For any thread. */

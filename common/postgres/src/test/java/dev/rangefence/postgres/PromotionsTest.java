@@ -81,6 +81,23 @@ class PromotionsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "any standby's confirmation counts for the hosts that the address names",
+      withExceptions = AssertionError.class)
+  void norOnceItHasANewStandby() throws IOException {
+    awaitTheStandby();
+    try (Node cutOff = new Node(both())) {
+      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+      assertThat(cutOff.read("door")).isEqualTo("granted");
+      another = follow("another");
+
+      standby.promote();
+
+      assertThatThrownBy(() -> cutOff.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
+    }
+  }
+
+  @Test
   void aFormerPrimaryThatIsNamedFirstIsPassedOverForTheOneWithTheCommits() {
     promoteOnceCaughtUp();
     Instance begun;
@@ -154,6 +171,21 @@ class PromotionsTest {
       assertThat(reviewAndLook(inUse)).isEqualTo(inUse);
     }
     assertThat(node.store.gate().problem()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a standby's restart looks like its promotion",
+      withExceptions = AssertionError.class)
+  void norWhileItsSynchronousStandbyRestarts() throws IOException {
+    another = follow("another");
+    long inUse = awaitTheStandby();
+    promoteOnceCaughtUp();
+
+    another.close();
+
+    Servers.await(() -> reviewAndLook(inUse) != inUse || problem().contains(nameOf(standby)));
+    assertThat(node.instance().id()).isEqualTo(inUse);
   }
 
   @ParameterizedTest

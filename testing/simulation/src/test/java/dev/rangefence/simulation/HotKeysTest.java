@@ -36,6 +36,7 @@ class HotKeysTest {
     double meanSquaredError = 0;
     for (int seed = 1; seed <= SEEDS; seed++) {
       double error = estimateOfReadsFromCopies(seed) / 50_000.0 - 1;
+      assertThat(error).as("seed " + seed).isBetween(-0.6, 0.6);
       meanError += error / SEEDS;
       meanSquaredError += error * error / SEEDS;
     }

@@ -3,9 +3,10 @@ package dev.rangefence.verify.front;
 import dev.rangefence.cluster.ApplicationDatabase;
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.Waiting;
-import dev.rangefence.node.PortClaim;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -68,8 +69,20 @@ final class Writers implements AutoCloseable {
 
   private static Process startPooler(ApplicationDatabase database) throws IOException {
     Process started = database.startPooler();
-    Waiting.until(Duration.ofSeconds(10), () -> !PortClaim.isFree(database.poolerPort()));
+    if (!Waiting.until(Duration.ofSeconds(10), () -> accepts(database.poolerPort()))) {
+      started.destroyForcibly();
+      throw new ClusterException("PgBouncer does not listen on port " + database.poolerPort());
+    }
     return started;
+  }
+
+  /** Binding the port to see whether it is taken could take it from PgBouncer, which then exits. */
+  private static boolean accepts(int port) {
+    try (Socket probe = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return probe.isConnected();
+    } catch (IOException notYet) {
+      return false;
+    }
   }
 
   private void start(String script, String... flags) {
