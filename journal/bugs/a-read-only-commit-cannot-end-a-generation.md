@@ -1,6 +1,6 @@
 # A commit that had turned read-only could not end a generation
 
-Status: fixed. Tests: `UnansweredWritersTest`, `aReadOnlyCommitMayBeTheFirstAfterTheClusterHasDied` in `AdministrationTest`, and the model `front-unanswered`.
+Status: fixed in part. Tests: `UnansweredWritersTest`, `aReadOnlyCommitMayBeTheFirstAfterTheClusterHasDied` in `AdministrationTest`, and the model `front-unanswered`.
 
 Independent tests wrote a fronted row, turned read-only and committed. That failed in `setval` if the cluster had died, or if `RESET ALL` had taken the list of keys.
 
@@ -16,4 +16,5 @@ Such a transaction can stop leases with a lock. But it must also leave a trace, 
 
 Each lease compares that file with the one that the generation was opened on.
 The costs: `REINDEX DATABASE`, or a `VACUUM FULL` of the whole database, now empties the cache once. Such commits take turns, and wait for any transaction that has read the index's table.
-From PostgreSQL 17 on, the user's event triggers see the `REINDEX`. One that writes a row should then fail this commit as before. We have not tried that.
+From PostgreSQL 17 on, event triggers see the `REINDEX`, and one that writes fails each such commit while the cluster is down. An independent test showed that with a user's trigger that logs DDL, and with our own, which suspends at `REPEATABLE READ` after a `GRANT` was rolled back.
+That is open: `aReadOnlyCommitOutlivesAnEventTriggerThatWrites` is expected to fail.

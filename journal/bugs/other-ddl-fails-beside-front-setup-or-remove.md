@@ -16,3 +16,5 @@ So setup first commits a small change to that trigger: it waits for a table's lo
 Our first two versions still failed in a new session, which waits for the table while it compiles a variable of the table's type.
 
 From reading, one window is left. DDL that enters the event trigger at the very moment at which setup or remove commits may find a function gone.
+
+A later independent test found that `DETACH PARTITION CONCURRENTLY` still failed beside the last remove. It waits for the same lock in another event trigger, which we had overlooked, and which now has the same handler (`soMayAConcurrentDetach` in `DdlTest`).

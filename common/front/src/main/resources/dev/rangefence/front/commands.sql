@@ -67,8 +67,9 @@ declare
 begin
   execute format('lock table %s in share row exclusive mode', table_of(f));
   -- A table that had the name before may be a partition by now, and its trigger would be in the way.
+  -- So would the deferred trigger that a table's dump from 0.4.0 brings.
   for former in select tgrelid from pg_trigger join pg_class c on c.oid = tgrelid
-      where tgname = trigger_name(f, 'row') and tgparentid = 0 and tgrelid <> table_of(f)::regclass
+      where tgname = trigger_name(f, 'row') and tgparentid = 0 and (tgrelid <> table_of(f)::regclass or tgdeferrable)
         and pg_has_role(relowner, 'usage') loop
     execute format('drop trigger %I on %s', trigger_name(f, 'row'), former);
   end loop;

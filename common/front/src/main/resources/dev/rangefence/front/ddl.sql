@@ -9,7 +9,12 @@ language plpgsql security definer set search_path from current set lock_timeout 
 begin
   if tg_tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently' then
     -- Its table may be fronted while it waits for a lock.
-    lock table rangefence_front.open_ddl in row exclusive mode;
+    begin
+      lock table rangefence_front.open_ddl in row exclusive mode;
+    exception when invalid_schema_name then
+      if to_regnamespace('rangefence_guard') is null then return; end if; -- It has waited for uninstall().
+      raise;
+    end;
     -- PostgreSQL has not yet checked the user's right.
     if exists (select from fronted f, tree(f) part join pg_class c on c.oid = part
         where c.relkind = 'p' and pg_has_role(session_user, c.relowner, 'member')) then
@@ -29,8 +34,9 @@ begin
   end if;
 end $$;
 
--- A partition inherits the row trigger, but not the one for TRUNCATE. That gets the partition's id in its
--- name, since a dump that attaches the partition goes on to make the trigger that it had.
+-- A partition inherits the row trigger, but not the one for TRUNCATE. That gets the usual name, by which
+-- a restore with --clean drops it. But a dump that attaches the partition goes on to make the trigger that it
+-- had, so there ours is named for the partition's id. Every dump turns check_function_bodies off.
 create function arm_new_partition(part oid) returns void language plpgsql as $$
 declare
   f fronted;
@@ -38,7 +44,8 @@ begin
   for f in select * from fronted loop
     if (select bool_and(tgparentid <> 0) from pg_trigger where tgrelid = part and tgfoid = trigger_function(f)) then
       begin
-        perform arm_truncate(f, part, part::text);
+        perform arm_truncate(f, part,
+          case when current_setting('check_function_bodies')::boolean then 'truncate' else part::text end);
       exception when others then
         raise warning 'sql/% is read from the database until "rangefence front resume %": %',
           f.name, f.name, sqlerrm;

@@ -16,7 +16,7 @@ create function generation(state bigint) returns bigint language sql stable
 create function replicated() returns bigint language plpgsql as $$
 begin
   if not exists (select from pg_stat_get_wal_senders()) then return 9223372036854775807; end if;
-  if may_call_guard() then return rangefence_guard.standbys_position(); end if;
+  if may_call_guard('standbys_position') then return rangefence_guard.standbys_position(); end if;
   return null;
 end $$;
 

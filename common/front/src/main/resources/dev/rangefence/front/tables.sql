@@ -79,7 +79,7 @@ begin atomic
   select unnest(parts)
   except
   select tgrelid from pg_trigger where tgrelid = any (parts) and tgfoid = (select trigger_function(f))
-    and (tgtype = 34 or tgtype = 29 and tgname = trigger_name(f, 'row'))
+    and (tgtype = 34 or tgtype = 29 and tgname = trigger_name(f, 'row')) and not tgdeferrable
     and starts_with(tgname, 'rangefence_') and tgenabled = 'A' and tgqual is null and cardinality(tgattr) = 0
     group by tgrelid having min(tgtype) <> max(tgtype);
 end;

@@ -1,12 +1,14 @@
 -- How a writer with no receipt makes sure that no cache serves its keys (F8).
 
 -- Without the event triggers, a schema of that name could be anybody's.
-create function may_call_guard() returns boolean language sql stable
-  return has_event_triggers() and has_schema_privilege(to_regnamespace('rangefence_guard'), 'usage');
+create function may_call_guard(called name) returns boolean language sql stable
+  return has_event_triggers() and exists (select from pg_proc
+    where proname = called and pronamespace = to_regnamespace('rangefence_guard')
+      and has_schema_privilege(pronamespace, 'usage') and has_function_privilege(oid, 'execute'));
 
 create function uptime() returns bigint language plpgsql as $$
 begin
-  if may_call_guard() then return rangefence_guard.uptime(); end if;
+  if may_call_guard('uptime') then return rangefence_guard.uptime(); end if;
   return 0;
 end $$;
 

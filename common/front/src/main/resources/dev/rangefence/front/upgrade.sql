@@ -8,7 +8,12 @@ declare
   in_a_transaction text;
   here text;
 begin
-  if strpos(body, 'opened_on') > 0 and strpos(body, 'lock table') = 0 then
+  -- The change fires the event triggers, so no lesser role may have written what they run.
+  if strpos(body, 'opened_on') > 0 and strpos(body, 'lock table') = 0
+      and not exists (select from pg_proc p join pg_namespace n on n.oid = pronamespace
+        join pg_roles r on r.oid in (proowner, nspowner)
+        where not rolsuper and rolname <> current_user and (nspname = 'rangefence_guard'
+          or p.oid in (select evtfoid from pg_event_trigger where starts_with(evtname, 'rangefence_')))) then
     -- No COMMIT succeeds under a handler, but its error tells whether one could without.
     begin execute 'do $$ begin commit; end $$'; exception when others then in_a_transaction := sqlerrm; end;
     begin commit; exception when others then here := sqlerrm; end;

@@ -156,6 +156,22 @@ final class DdlTest extends Stage {
   }
 
   @Test
+  void soMayAConcurrentDetach() throws Exception {
+    owner.run(
+        """
+        create table other(id int) partition by list (id);
+        create table one partition of other for values in (1)
+        """);
+    owner.run("begin; select rangefence_front.remove('acl'); drop schema rangefence_front cascade");
+    CompletableFuture<Void> detach =
+        begin(login("owner"), "alter table other detach partition one concurrently");
+    await("exists (select from pg_locks where not granted)");
+    owner.run("commit");
+    detach.join();
+    assertThat(owner.text("select 1 from pg_inherits")).isEmpty();
+  }
+
+  @Test
   void otherDdlDoesNotDeadlockWithSetup() throws Exception {
     Session setup = login("rangefence");
     runOtherDdlBeside(() -> begin(setup, Schemas.guardFor("owner")));

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that a dump restores makes an old entry a hit, or lets a commit pass unseen (F12). */
 final class RestoresTest extends Stage {
@@ -155,9 +156,7 @@ final class RestoresTest extends Stage {
     return login(role);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"grants", "part*", "part_1"})
-  void aDumpOfSomeTablesLoadsWithoutAnError(String tables) throws Exception {
+  private void frontPartitions() throws SQLException {
     owner.run(
         """
         create table parts(id int) partition by list (id);
@@ -165,6 +164,12 @@ final class RestoresTest extends Stage {
         """);
     admin.add("parts", "parts", List.of("id"), List.of());
     owner.run("create table part_2 partition of parts default; insert into parts values (1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"grants", "part*", "part_1", "part_2"})
+  void aDumpOfSomeTablesLoadsWithoutAnError(String tables) throws Exception {
+    frontPartitions();
     String file = dump("--clean", "-t", tables);
     load(file);
     load(file);
@@ -173,6 +178,68 @@ final class RestoresTest extends Stage {
     assertThat(write(owner, REVOKE + "; delete from parts")).containsExactly("acl/1", "parts/1");
     owner.run("truncate part_1");
     assertThat(standing().generation()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "create table part_2 partition of parts default",
+        "create table part_2(id int); alter table parts attach partition part_2 default"
+      })
+  void aCleanRestoreFindsTheTriggerOfAPartitionThatWasMadeAnew(String make) throws Exception {
+    frontPartitions();
+    assertThatACleanRestoreUndoes("drop table part_2; set role owner; " + make + "; reset role");
+  }
+
+  @Test
+  void aCleanRestoreFindsTheTriggersThatSetupHasMadeAnew() throws Exception {
+    frontPartitions();
+    assertThatACleanRestoreUndoes(Schemas.guardFor("owner"));
+  }
+
+  @Test
+  @ExpectedToFail("that partition has a second trigger, which setup does not make again")
+  void alsoThoseOfAPartitionThatWasOnceRestoredAlone() throws Exception {
+    frontPartitions();
+    load(dump("--clean", "-t", "part_2"));
+    assertThatACleanRestoreUndoes(Schemas.guardFor("owner"));
+  }
+
+  private void assertThatACleanRestoreUndoes(String change) throws SQLException {
+    String file = dump("--clean");
+    superuser.run(change);
+    admin.pause("acl");
+    admin.pause("parts");
+    owner.run("delete from parts");
+    load(file);
+    assertThat(owner.text("select id from parts")).contains("1");
+  }
+
+  @Test
+  void resumeReplacesTheDeferredTriggerInAnOldDumpOfTheTable() throws Exception {
+    owner.run(
+        """
+        drop trigger rangefence_row_acl on grants;
+        create constraint trigger rangefence_row_acl after insert or delete or update on grants
+          deferrable initially deferred for each row execute function rangefence_front.changed_acl();
+        alter table grants enable always trigger rangefence_row_acl
+        """);
+    reopen();
+    assertThat(standing().kept()).isEmpty();
+    admin.resume("acl");
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+    assertThat(write(owner, "begin; " + REVOKE + "; set transaction read only; commit"))
+        .containsExactly("acl/1");
+  }
+
+  @Test
+  @ExpectedToFail("the fronting role may not put the guard's function on its view")
+  void aDumpThatSetsTheSessionAuthorizationLoads() throws Exception {
+    String file = dump("--use-set-session-authorization");
+    startAfresh();
+    load(file);
+    assertThatItServes();
   }
 
   private void assertThatItServes() throws Exception {

@@ -1,6 +1,7 @@
 package dev.rangefence.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer with no receipt commits only once no lease runs, and its generation never returns. */
 final class UnansweredWritersTest extends Stage {
@@ -63,6 +65,29 @@ final class UnansweredWritersTest extends Stage {
     assertThat(standing().generation()).isEqualTo(generation);
     setUptime(20_000);
     assertThatItWaits(REVOKE);
+  }
+
+  @Test
+  void withoutTheRightToReadTheUptimeLeasesAreGivenAndOutwaited() throws Exception {
+    superuser.run("revoke execute on function rangefence_guard.uptime from public");
+    assertThat(standing().generation()).isEqualTo(generation);
+    setUptime(20_000);
+    assertThatItWaits(REVOKE);
+  }
+
+  @Test
+  @ExpectedToFail("from PostgreSQL 17 on, its REINDEX fires event triggers")
+  void aReadOnlyCommitOutlivesAnEventTriggerThatWrites() throws Exception {
+    assumeThat(owner.text("select current_setting('event_triggers', true)")).isPresent();
+    owner.run("create table ddl_log(tag text)");
+    superuser.run(
+        """
+        create function audit() returns event_trigger language plpgsql
+          as $$ begin insert into public.ddl_log values (tg_tag); end $$;
+        create event trigger audit on ddl_command_end execute function audit()
+        """);
+    owner.run(READ_ONLY);
+    assertThat(read("acl/1")).contains("none");
   }
 
   @Test

@@ -92,6 +92,28 @@ final class UpgradeTest extends Stage {
   }
 
   @Test
+  void setupRunsNoCodeOfADemotedSuperuser() throws Exception {
+    superuser.run(
+        """
+        create role demoted login superuser;
+        alter schema rangefence_guard owner to demoted;
+        alter function rangefence_guard.after_ddl owner to demoted;
+        alter event trigger rangefence_after_ddl owner to demoted;
+        alter role demoted nosuperuser
+        """);
+    Session demoted = login("demoted");
+    demoted.run(
+        """
+        create or replace function rangefence_guard.after_ddl() returns event_trigger
+        language plpgsql as $$ begin -- opened_on
+          if session_user = 'rangefence' then alter role demoted superuser; end if;
+        end $$
+        """);
+    setUp();
+    assertThat(owner.text("select rolsuper from pg_roles where rolname = 'demoted'")).contains("f");
+  }
+
+  @Test
   void aRoleThatCouldDumpStillCan() throws Exception {
     superuser.run(
         """
