@@ -14,8 +14,8 @@ networks do that through a queue somewhere. A packet filter cannot: it drops, an
 | Toxiproxy | No package of its server was found, and it knows links by port, so each pair of nodes needs its own. |
 | Our own relay, with one port for each node | Chosen. The transport's preamble names the caller, so rules can name both ends. |
 
-It first used blocking sockets on virtual threads, four for each connection. That made "keep reading though the other side is
-gone" two plain loops, but it [kept new connections waiting](bugs/the-fault-proxy-starves-new-connections.md). It now runs on two of Netty's event loops.
+It uses blocking sockets on virtual threads, four for each connection. That makes "keep reading though the other side is
+gone" two plain loops, but it [can keep new connections waiting](bugs/the-fault-proxy-starves-new-connections.md). A version on Netty's event loops was tried and taken back.
 
 ## What the stalled write needed
 

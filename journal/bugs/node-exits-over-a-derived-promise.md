@@ -23,3 +23,8 @@ A helper of a discarded run that rejects later than that still counts as unhandl
 ## Tests
 
 `client.test.ts` runs each case in a process of its own: derived promises, wrapped errors, slow cleaning up, a read after the run, and a rejection in the run that stands, which must still end the process.
+
+## Taken back
+
+**The bug is open again, and its test is marked.** An independent test found that this fix hid the unhandled rejections of unrelated code, if a snapshot had first opened a socket that both use. On Node 20, one snapshot also raised every later `await` from about 50 to 300 ns. Node still exited when a step failed, and not only at a rerun.
+The test suggests noting each promise's run when the promise is made, and not when it settles. That would keep the cost.
