@@ -187,7 +187,8 @@ class FaultProxyTest {
   void aNewConnectionAndANewRuleWaitForNoBusyVirtualThread() throws Exception {
     int carriers = Runtime.getRuntime().availableProcessors();
     CountDownLatch busy = new CountDownLatch(carriers);
-    CompletableFuture<Void> done = new CompletableFuture<Void>().orTimeout(300, TimeUnit.MILLISECONDS);
+    CompletableFuture<Void> done =
+        new CompletableFuture<Void>().orTimeout(300, TimeUnit.MILLISECONDS);
     for (int i = 0; i < carriers; i++) {
       Thread.startVirtualThread(() -> {
         busy.countDown();
