@@ -43,6 +43,7 @@ Each had under 20 minutes on real processes. What stays open is in the README's 
 
 ## Leads that nobody tried
 
+- **The fixes of rollbacks, `recover` and bans were read, but hardly run.** `EndExchange` can record a group of 0.4.0 nodes as retired with no end, and `Disputes` would then take a returning replica for another history. `FolderReporter` repeats every 200 ms what a 0.4.0 controller rejects.
 - A relay that is cut off from its peers seems to stay the relay. Commits once waited 12.2 s, and one took 24 s in a fail-over.
 - `hand_over()` may promote functions that were planted in `rangefence_guard` before a `--no-owner` restore.
 - `recover` once exited with 4 for two histories while a cache server was paused. Two reruns passed.
