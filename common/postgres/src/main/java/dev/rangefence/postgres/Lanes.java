@@ -122,8 +122,8 @@ final class Lanes implements AutoCloseable {
         gate.isRulingCurrent() ? null : standbys.confirmStillPrimary(session, gate.holder());
     boolean open =
         gate.confirm(session.instance(), proof == null ? History.confirm(session) : proof.mark());
-    // An address of one host may lead to any copy, so only the controllers' doubt can protect.
-    boolean forgotten = proof != null && proof.forgotten() && standbys.count() == 0;
+    // A copy may run on a host that the address lacks, so only the controllers' doubt can protect.
+    boolean forgotten = proof != null && proof.forgotten();
     List<Optional<String>> objections = new ArrayList<>();
     for (Doubt doubt : doubts) {
       if (!open || doubt.instance() != session.instance()) {

@@ -5,13 +5,41 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether commits wait for a standby (H6), and whether one was promoted (H7). */
 final class Standbys implements AutoCloseable {
-  private static final String STARTED = "extract(epoch from pg_postmaster_start_time())::text";
+  private static final String UNNAMED =
+      "the store's address does not name the standbys, one of which may have been promoted";
+
+  /** One running server, under whichever name it was reached. */
+  private record Server(String started, boolean standby, long system, long timeline) {
+    private static final String QUERY =
+        """
+        select extract(epoch from pg_postmaster_start_time())::text, pg_is_in_recovery(),
+          (pg_control_system()).system_identifier, case when pg_is_in_recovery()
+            then to_hex(greatest((pg_control_checkpoint()).timeline_id,
+              (pg_control_recovery()).min_recovery_end_timeline))
+            else left(pg_walfile_name(pg_current_wal_lsn()), 8) end
+        """;
+
+    static Server at(Connection connection) throws SQLException {
+      try (PreparedStatement query = connection.prepareStatement(QUERY);
+          ResultSet row = query.executeQuery()) {
+        row.next();
+        long timeline = Long.parseLong(row.getString(4), 16);
+        return new Server(row.getString(1), row.getBoolean(2), row.getLong(3), timeline);
+      }
+    }
+
+    boolean mayFollow(Server primary) {
+      return standby && system == primary.system && timeline <= primary.timeline;
+    }
+  }
 
   private final Hosts hosts;
   private final AtomicReferenceArray<@Nullable Connection> toHost;
@@ -33,7 +61,7 @@ final class Standbys implements AutoCloseable {
    * No user can read that flag, so a second session commits while {@code watcher} looks.
    */
   void proveWait(Connection watcher, long instance) throws SQLException {
-    if (instance == proven || first(watcher, "select rangefence.awaited_standbys()").equals("0")) {
+    if (instance == proven || awaitedBy(watcher) == 0) {
       return;
     }
     Schema.checkReleaseForStandby(watcher);
@@ -62,22 +90,17 @@ final class Standbys implements AutoCloseable {
 
   /**
    * Like {@link History#confirm}, but it also shows that no standby had been promoted at the call:
-   * each has confirmed a commit since, or says so itself. One thread at a time.
+   * each named one says so itself. A commit does not tell who confirmed it, so it is proof only
+   * behind one name, where the controllers admit no copy by themselves (H6). One thread at a time.
    */
   History.Reached confirmStillPrimary(SqlSession session, HolderId caller) throws SQLException {
     History.Reached reached = History.reachStandbys(session, caller);
-    if (!reached.followed() && count() == 0) {
+    if (count() > 0) {
+      askEveryHost(session.connection(), reached.followed());
+    } else if (!reached.followed()) {
       alone = session.instance();
-    } else if (reached.standbys() == 0 && count() == 0) {
-      throw new SQLException(
-          "no controller is heard, and the store's address does not name the standbys, one of"
-              + " which may have been promoted",
-          "RF001");
-    } else if (reached.standbys() < count()) {
-      String own = first(session.connection(), "select " + STARTED);
-      for (int host = 0; host < hosts.count(); host++) {
-        checkNoRival(host, own);
-      }
+    } else if (reached.standbys() == 0) {
+      throw unproven(UNNAMED);
     }
     return reached;
   }
@@ -92,26 +115,44 @@ final class Standbys implements AutoCloseable {
     alone = 0;
   }
 
-  private void checkNoRival(int host, String own) throws SQLException {
-    String why;
+  /** Several names may lead to one server, while H6 takes each name for a standby. */
+  private void askEveryHost(Connection toPrimary, boolean followed) throws SQLException {
+    Server primary = Server.at(toPrimary);
+    Set<String> standbys = new HashSet<>();
+    for (int host = 0; host < hosts.count(); host++) {
+      Server other = ask(host);
+      if (other.mayFollow(primary)) {
+        standbys.add(other.started());
+      } else if (!other.equals(primary)) {
+        String why = other.standby() ? " follows another primary" : " is a primary too";
+        throw unproven(hosts.nameOf(host) + why);
+      }
+    }
+    if (followed
+        && standbys.size() < count()
+        && standbys.size() < Math.max(1, awaitedBy(toPrimary))) {
+      throw unproven(UNNAMED);
+    }
+  }
+
+  private Server ask(int host) throws SQLException {
     try {
       if (toHost.get(host) == null) {
         toHost.set(host, hosts.connectTo(host));
       }
-      String started =
-          first(
-              Objects.requireNonNull(toHost.get(host)),
-              "select case when pg_is_in_recovery() then '' else " + STARTED + " end");
-      if (started.isEmpty() || started.equals(own)) {
-        return;
-      }
-      why = "is a primary too";
-    } catch (SQLException e) {
+      return Server.at(Objects.requireNonNull(toHost.get(host)));
+    } catch (SQLException _) {
       Connections.abort(toHost.getAndSet(host, null));
-      why = "may have been promoted, since it does not answer";
+      throw unproven(hosts.nameOf(host) + " may have been promoted, since it does not answer");
     }
-    throw new SQLException(
-        "no controller is heard, and " + hosts.nameOf(host) + " " + why, "RF001");
+  }
+
+  private static SQLException unproven(String why) {
+    return new SQLException("no controller is heard, and " + why, "RF001");
+  }
+
+  private static int awaitedBy(Connection toPrimary) throws SQLException {
+    return Integer.parseInt(first(toPrimary, "select rangefence.awaited_standbys()"));
   }
 
   private static void commitUntilClosed(Connection probe, long instance) {

@@ -40,12 +40,16 @@ end $$;
 -- The count of slot 0 leaps to a fresh token, which no copy can reach by admissions that failed.
 -- But a restore takes tokens back, so a former database can have leapt over its successor's count.
 -- Each count that slot 0 leaves therefore stays, as a row of slot -1 (H3).
+-- The rows of slot -4 are the processes that sent the log when a leader last looked (H7).
 create or replace function rangefence.record_admission(token bigint) returns void
 language plpgsql as $$
 begin
   insert into rangefence.slots values (-1, rangefence.take_slot(0, 1, 1) / 32 - 1)
     on conflict do nothing;
   update rangefence.slots set commits = token where slot = 0 and commits < token;
+  delete from rangefence.slots where slot = -4;
+  insert into rangefence.slots
+    select -4, pid from pg_stat_replication where application_name <> 'pg_basebackup' on conflict do nothing;
   update rangefence.meta
     set objects_id = rangefence.id_of('rangefence.objects'), slots_id = rangefence.id_of('rangefence.slots'),
       had_standby = had_standby or rangefence.followers() > 0,
@@ -73,6 +77,15 @@ begin
     perform rangefence.unlock();
     set local synchronous_commit = local;
     update rangefence.meta set had_standby = true;
+  end if;
+  if rangefence.instance() = instance and rangefence.awaited_standbys() > 0 and exists (
+      select pid from pg_stat_replication where application_name <> 'pg_basebackup'
+      except select commits from rangefence.slots where slot = -4) then
+    perform rangefence.unlock();
+    set local synchronous_commit = local;
+    delete from rangefence.slots where slot = -4;
+    insert into rangefence.slots
+      select -4, pid from pg_stat_replication where application_name <> 'pg_basebackup' on conflict do nothing;
   end if;
   commit;
 end $$;

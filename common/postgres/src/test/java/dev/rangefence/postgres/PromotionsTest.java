@@ -81,9 +81,6 @@ class PromotionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any standby's confirmation counts for the hosts that the address names",
-      withExceptions = AssertionError.class)
   void norOnceItHasANewStandby() throws IOException {
     awaitTheStandby();
     try (Node cutOff = new Node(both())) {
@@ -95,6 +92,75 @@ class PromotionsTest {
 
       assertThatThrownBy(() -> cutOff.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
     }
+  }
+
+  /** Two names may be two proxies, which both lead to the primary. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evenIfTheAddressNamesOnlyThePrimary(boolean twice) throws IOException {
+    long former = awaitTheStandby();
+    try (Node cutOff = cutOffAt(twice ? primaryAnd(primary) : primary.url())) {
+      standby.promote();
+      awaitSenders(0);
+      another = follow("another");
+      if (twice) {
+        reviewAndLook(former);
+      }
+
+      assertThatThrownBy(() -> guardsStand(cutOff)).hasMessageContaining("does not name");
+      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("does not name");
+    }
+  }
+
+  @Test
+  void anUnnamedStandbyThatHasRestartedCountsOnceTheLeaderHasSeenIt() throws IOException {
+    long inUse = awaitTheStandby();
+    standby.close();
+    awaitSenders(0);
+    standby = Servers.start(folder.resolve("standby"), primary.asPrimary());
+    awaitSenders(1);
+    try (Node cutOff = cutOffAt(primary.url())) {
+      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("does not name");
+
+      reviewAndLook(inUse);
+
+      assertThat(cutOff.read("door")).isEqualTo("granted");
+    }
+  }
+
+  @Test
+  void aNamedHostThatFollowsAPromotedOneStopsSuchAServer() throws IOException {
+    standby.promote();
+    standby.backUpTo(folder.resolve("another"), true);
+    another = Servers.start(folder.resolve("another"), standby.asPrimary());
+
+    try (Node cutOff = cutOffAt(primaryAnd(another))) {
+      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("another primary");
+    }
+  }
+
+  /** The controllers would let the database move to other hosts, with no regard to that server. */
+  @Test
+  void soDoesTheLossOfItsLastGuardThoughEveryHostIsNamed() {
+    awaitTheStandby();
+    try (Node cutOff = cutOffAt(both())) {
+      assertThat(cutOff.read("door")).isEqualTo("granted");
+
+      node.await(s -> s.install(Interval.ALL, TOKEN.next(), new HolderId(7)));
+
+      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("may have been promoted");
+    }
+  }
+
+  private static Node cutOffAt(String url) {
+    Node cutOff = new Node(url);
+    cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+    return cutOff;
+  }
+
+  private void awaitSenders(int count) {
+    Servers.await(
+        () -> Integer.parseInt(primary.sql("select count(*) from pg_stat_replication")) == count);
   }
 
   @Test
@@ -761,7 +827,11 @@ class PromotionsTest {
   }
 
   private String both() {
-    return primary.url().replace("/postgres?", ",127.0.0.1:" + standby.port() + "/postgres?");
+    return primaryAnd(standby);
+  }
+
+  private String primaryAnd(LocalPostgres second) {
+    return primary.url().replace("/postgres?", "," + nameOf(second) + "/postgres?");
   }
 
   private void name(String standbys) {
