@@ -4,8 +4,9 @@
  *
  * The standby is one of four kinds. The server can reach the primary throughout, and the store's
  * address names both hosts. An operator may accept the doubt without stopping anything.
- * With ONE_NAME the address names one host, so nobody can be asked. Only then may the standby be
- * UNSEEN by the primary, and for that one the operator does not accept.
+ * With ONE_NAME the address names one host, so nobody can be asked. Nor can an UNSEEN copy, of which
+ * neither the primary nor the address knows, and for that one the operator does not accept.
+ * After the promotion, a new standby may confirm the former primary's commits.
  * The server acknowledges only what the controller has recorded (H8). An OLD_SERVER, of release
  * 0.3.2, does not wait for that.
  *
@@ -19,7 +20,7 @@ mtype = { AWAITED, SPARE, UNAWAITED, UNSEEN };  /* SPARE: commits wait, but for 
 /* ---- Database ---- */
 mtype kind;
 byte onPrimary, onStandby;
-bool promoted, departed, departureCopied;
+bool promoted, newStandby, departed, departureCopied;
 
 /* ---- Controller ---- */
 byte mark;
@@ -48,17 +49,23 @@ byte confirmed, acknowledged;
 #define vouched (answered || fenced || departureCopied || kind == AWAITED)  /* H6 */
 #endif
 
-/* H7: an awaited standby confirms a commit, and any other is asked. Neither does once promoted. */
+/* H7: a named standby is asked. Behind one name, one that a leader has seen confirms a commit. */
 #ifdef BUG_ONLY_COMMITS_PROVE
-#define proof (kind != AWAITED || !promoted)
-#elif defined(BUG_FENCED_SERVER_READS)
-#define proof (kind == UNSEEN || (kind == AWAITED && !promoted))
+#define unpromoted (kind != AWAITED || !promoted)
+#elif defined(BUG_ANY_STANDBY_PROVES)
+#define unpromoted (!promoted || (kind == AWAITED && newStandby))
 #elif defined(BUG_UNNAMED_STANDBY_IGNORED)
-#define proof (!fenced && (kind != AWAITED || !promoted))
+#define unpromoted (kind != AWAITED || !promoted)
 #elif defined(ONE_NAME)
-#define proof (!fenced && (kind == UNSEEN || (kind == AWAITED && !promoted)))
+#define unpromoted (kind == AWAITED && !promoted)
 #else
-#define proof (!promoted)
+#define unpromoted (!promoted)
+#endif
+
+#ifdef BUG_FENCED_SERVER_READS
+#define proof (kind == UNSEEN || unpromoted)
+#else
+#define proof (!fenced && (kind == UNSEEN || unpromoted))
 #endif
 
 #ifdef BUG_READ_WITHOUT_PROOF
@@ -78,6 +85,9 @@ end:
   do
   :: d_step { !promoted -> onStandby = onPrimary; departureCopied = departed }
   :: promoted = true
+#ifndef OLD_SERVER
+  :: d_step { promoted -> newStandby = true }
+#endif
   od
 }
 
@@ -85,7 +95,7 @@ proctype Server() {
 end:
   do
   :: d_step { valid && !closed && !fenced && onPrimary < WRITES -> onPrimary++ }
-  :: d_step { !closed && (kind != AWAITED || onStandby == onPrimary) -> confirmed = onPrimary }
+  :: d_step { !closed && (kind != AWAITED || onStandby == onPrimary || newStandby) -> confirmed = onPrimary }
   :: d_step { acknowledged < recorded ->
        acknowledged = recorded; assert(!newLife || accepted || acknowledged <= onStandby) }
   :: d_step { !leaseEnded && confirmed > mark -> mark = confirmed }
@@ -125,7 +135,7 @@ init {
     :: kind = AWAITED
     :: kind = SPARE
     :: kind = UNAWAITED
-#ifdef ONE_NAME
+#ifndef NO_H6
     :: kind = UNSEEN
 #endif
     fi;

@@ -1,12 +1,26 @@
 # The cluster left a sound primary for a host that was promoted for a trial
 
-Found by an independent test of the fix that leaves a primary which takes no commit. **Fixed in part.** Release 0.4.0 does not have it.
+Found by an independent test of the fix that leaves a primary which takes no commit. Release 0.4.0 does not have it.
 
-The trial host must be named in the store's address, await no standby, and have every commit. The next acknowledged write is then only on that host. If it is stopped, the cluster refuses reads and asks for `accept-loss`.
+**How it showed.** The trial host was named in the store's address, awaited no standby, and had every commit. The synchronous standby restarted for 2 s, or `CREATE INDEX` locked the store's table for 10 s.
+The next acknowledged write was then only on the trial host. Once that was stopped, the cluster refused reads and asked for `accept-loss`.
 
-| Trigger | Cause | State |
-|---|---|---|
-| `CREATE INDEX` on the store's table for 10 s | `CommitWatch` took a probe that failed for a lock as one that waits for the standby | A probe that fails before the verdict is due now ends the count. The case now holds on real processes, but has no test in the suite |
-| The synchronous standby restarts for 2 s | Too few connected standbys are a stall at once | Open: `PromotionsTest.norWhileItsSynchronousStandbyRestarts` |
+**Cause.** Any stall was put down to any promotion. A failed admission, as after a restart of the primary, started the same search.
 
-We kept the first fix, since without it an ordinary promotion stops all writes while `/health` says 200. Two remedies are untried: give a short quorum the same wait as a probe, or never turn without an operator.
+**Fix.** A probe that fails before the verdict is due, as for a lock, ends the count. And the leader turns only to a host whose promotion explains the stall (`Stall.isDueTo`):
+
+- The host has the log up to the last probe that was confirmed. Otherwise some other standby has confirmed commits since it left.
+- Too few standbys remain that could come back. We count those that the address names or the primary had, less the promoted one, its followers, and those that are connected under a name which may confirm nothing.
+
+Otherwise only an operator can choose. The leader's `/health` names both hosts, and says to stop the first to go on with the second.
+
+| Option | Verdict |
+|---|---|
+| Wait longer before turning | A standby's restart may take any time |
+| Never turn without an operator | An ordinary promotion would stop writes until somebody came |
+| The position in the log alone | A new leader has seen no probe, and a host that has restarted has forgotten where it was promoted |
+| The count alone | The primary does not see a standby's own standby |
+
+**Tests.** In `PromotionsTest`: `norWhileItsSynchronousStandbyRestarts`, `norIfItRestartsTooAndTheRefusalNamesBoth`, `norForAHostWithoutWhichItHasCommitted` and `probesThatFailForALockShowNoStall`. `aStandbyWhichMayConfirmNoCommitIsNoReasonToStay` guards the other side.
+
+**Cost.** If either of two standbys may confirm, one is promoted, the other is away and the former primary runs on, writes wait. They go on once that primary is stopped, or the other standby follows one of the two.

@@ -1,8 +1,6 @@
 package dev.rangefence.postgres;
 
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
@@ -21,31 +19,16 @@ final class CommitWatch {
   /** A controller that no longer leads makes no review that could end its verdict. */
   private static final Duration VERDICT_TERM = Duration.ofSeconds(3);
 
-  /** An instance that takes no commit. */
-  record Stall(long instance, long timeline, long seenNanos) {}
-
-  /** How many standbys a commit waits for, and how many are connected. */
-  record Quorum(int awaited, int connected) {
-    static Quorum of(Connection connection) throws SQLException {
-      try (PreparedStatement query =
-              connection.prepareStatement(
-                  "select rangefence.awaited_standbys(), count(*) from pg_stat_replication");
-          ResultSet row = query.executeQuery()) {
-        row.next();
-        return new Quorum(row.getInt(1), row.getInt(2));
-      }
-    }
-
-    boolean isShort() {
-      return awaited > connected;
-    }
-  }
+  private record Verdict(Stall stall, long nanos) {}
 
   private final Lane<Long, History.Reached> probes;
   private final AtomicInteger reviewsSinceCommit = new AtomicInteger();
   private long watched;
   private Lane.@Nullable Job<Long, History.Reached> probe;
-  private volatile @Nullable Stall stall;
+  private volatile @Nullable Verdict verdict;
+
+  /** From just before the latest probe that committed. */
+  private volatile @Nullable Standing confirmed;
 
   CommitWatch(Lane<Long, History.Reached> probes) {
     this.probes = probes;
@@ -53,38 +36,49 @@ final class CommitWatch {
 
   /** On the inspector's thread. A standby that is cut off counts as connected for a minute. */
   void review(Connection connection, long instance) throws SQLException {
-    Quorum quorum = Quorum.of(connection);
-    if (quorum.awaited() == 0 || instance != watched) {
+    Standing now = Standing.of(connection);
+    if (now.awaited() == 0 || instance != watched) {
       watched = instance;
       reviewsSinceCommit.set(0);
-    } else if (!quorum.isShort()) {
+    } else if (!now.lacksStandbys()) {
       reviewsSinceCommit.incrementAndGet();
-      startProbe(instance);
+      startProbe(instance, now);
     }
-    stall =
-        quorum.isShort() || reviewsSinceCommit.get() > REVIEWS_WITHOUT_A_COMMIT
-            ? new Stall(instance, History.timeline(connection), System.nanoTime())
+    verdict =
+        now.lacksStandbys() || reviewsSinceCommit.get() > REVIEWS_WITHOUT_A_COMMIT
+            ? new Verdict(stallOf(instance, now), System.nanoTime())
             : null;
   }
 
-  private void startProbe(long instance) {
+  /** What is known of this primary, should it take no commit. */
+  Stall stallOf(long instance, Standing now) {
+    Standing last = confirmed;
+    return new Stall(
+        instance, now, last != null && last.timeline() == now.timeline() ? last.position() : 0);
+  }
+
+  private void startProbe(long instance, Standing before) {
     if (probe == null || probe.answer.isDone()) {
       probe = probes.offer(instance);
       if (probe != null) {
-        probe.answer.whenComplete((_, failure) -> onProbeEnd(failure == null));
+        probe.answer.whenComplete((_, failure) -> onProbeEnd(before, failure == null));
       }
     }
   }
 
   /** A commit hangs without its standby. One that fails sooner, as for a lock, shows no stall. */
-  private void onProbeEnd(boolean committed) {
+  private void onProbeEnd(Standing before, boolean committed) {
+    if (committed) {
+      confirmed = before;
+    }
     reviewsSinceCommit.updateAndGet(
         reviews -> committed || reviews <= REVIEWS_WITHOUT_A_COMMIT ? 0 : reviews);
   }
 
   /** For any thread. */
   Optional<Stall> stall() {
-    return Optional.ofNullable(stall)
-        .filter(it -> System.nanoTime() - it.seenNanos() < VERDICT_TERM.toNanos());
+    return Optional.ofNullable(verdict)
+        .filter(it -> System.nanoTime() - it.nanos() < VERDICT_TERM.toNanos())
+        .map(Verdict::stall);
   }
 }

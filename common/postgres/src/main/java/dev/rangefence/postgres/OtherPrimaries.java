@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks among the named hosts for a primary that has what the one in use lacks, or has succeeded
@@ -23,6 +24,8 @@ import java.util.stream.IntStream;
 final class OtherPrimaries {
   private static final long PAUSE_SECONDS = 1;
   private static final String WAITING = "it waits for a synchronous standby of its own";
+  private static final String ON_TRIAL =
+      "it may not be the standby that the first waits for. To go on with it, stop the first";
   private static final String LACKING =
       "it lacks acknowledged commits. To give those up, stop the first, and run 'rangefence"
           + " accept-loss'";
@@ -47,9 +50,10 @@ final class OtherPrimaries {
   /**
    * Yields within a second whether it has found one. A later find takes effect all the same.
    *
-   * @param after only a primary on a later timeline will do. The first timeline is 1.
+   * @param stall if there is one, only the successor of that primary will do
    */
-  synchronized CompletableFuture<Boolean> turnToOneWith(CommitMark mark, ClusterId id, long after) {
+  synchronized CompletableFuture<Boolean> turnToOneWith(
+      CommitMark mark, ClusterId id, @Nullable Stall stall) {
     if (hosts.count() == 1 || !searching.isDone()) {
       return completedFuture(false);
     }
@@ -57,7 +61,7 @@ final class OtherPrimaries {
     CompletableFuture<?>[] questions =
         IntStream.range(0, hosts.count())
             .mapToObj(host ->
-                CompletableFuture.runAsync(() -> ask(host, mark, id, after, found), threads))
+                CompletableFuture.runAsync(() -> ask(host, mark, id, stall, found), threads))
             .toArray(CompletableFuture<?>[]::new);
     searching =
         CompletableFuture.allOf(questions)
@@ -82,19 +86,25 @@ final class OtherPrimaries {
   }
 
   private void ask(
-      int host, CommitMark mark, ClusterId id, long after, CompletableFuture<Boolean> found) {
+      int host,
+      CommitMark mark,
+      ClusterId id,
+      @Nullable Stall stall,
+      CompletableFuture<Boolean> found) {
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
       Sighting seen = History.compare(connection, History.lookOnce(connection, id), mark);
       long timeline = History.timeline(connection);
       if (seen.inLifeOf(mark).objection(mark) != null) {
         rivals.put(host, new Rival(timeline, LACKING));
-      } else if (after > 0 && CommitWatch.Quorum.of(connection).isShort()) {
+      } else if (stall != null && Standing.of(connection).lacksStandbys()) {
         // No search would lead back, should the former primary get a standby first.
         rivals.put(host, new Rival(timeline, WAITING));
+      } else if (stall != null && !stall.isDueTo(connection, hosts.count() - 1)) {
+        rivals.put(host, new Rival(timeline, ON_TRIAL));
       } else {
         rivals.remove(host);
-        if (timeline > after) {
+        if (stall == null || timeline > stall.timeline()) {
           hosts.startWith(host);
           reconnect.run();
           found.complete(true);

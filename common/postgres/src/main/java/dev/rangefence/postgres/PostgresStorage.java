@@ -258,7 +258,7 @@ public final class PostgresStorage implements ExternalStorage {
         .thenCompose(shared ->
             shared.inLifeOf(wanted).objection(wanted) == null
                 ? turnIfStalled(seen, wanted, id)
-                : others.turnToOneWith(wanted, id, 0));
+                : others.turnToOneWith(wanted, id, null));
   }
 
   private CompletableFuture<Boolean> turnIfStalled(Sighting seen, CommitMark wanted, ClusterId id) {
@@ -266,11 +266,16 @@ public final class PostgresStorage implements ExternalStorage {
         .commits
         .stall()
         .filter(stall -> seen instanceof Sighting.Instance found && found.id() == stall.instance())
-        .map(stall -> others.turnToOneWith(wanted, id, stall.timeline()))
+        .map(stall -> others.turnToOneWith(wanted, id, stall))
         .orElseGet(() -> completedFuture(false));
   }
 
-  private String describe(CommitWatch.Stall stall) {
+  /** Sentences to append to a failed admission's cause, if there are two primaries. */
+  String adviceOn(Stall stall) {
+    return others.adviceOnRivals(stall.timeline()).isEmpty() ? "" : "; " + describe(stall);
+  }
+
+  private String describe(Stall stall) {
     return "the primary %s takes no commit: check its synchronous standby%s"
         .formatted(inspected.nameInUse(), others.adviceOnRivals(stall.timeline()));
   }
@@ -304,12 +309,12 @@ public final class PostgresStorage implements ExternalStorage {
   }
 
   /**
-   * For when a primary on this timeline takes no commit. It may be a former one, whose synchronous
-   * standby has been promoted and will never come back to it.
+   * For when a primary has failed its admission. It may be a former one, whose synchronous standby
+   * has been promoted and will never come back to it.
    */
-  void seekSuccessorOf(long timeline) {
+  void seekSuccessorOf(Stall stall) {
     Tie current = tie;
-    others.turnToOneWith(current.lanes().gate.mark(), current.id(), timeline);
+    others.turnToOneWith(current.lanes().gate.mark(), current.id(), stall);
   }
 
   private CompletableFuture<Sighting> inspect(ClusterId id) {

@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -206,20 +207,23 @@ final class PostgresStore implements RestorableStore {
   }
 
   private CompletableFuture<Sighting> afterProofOfWait(long instance, Inspection<Sighting> commit) {
+    AtomicReference<String> advice = new AtomicReference<>("");
     return storage
         .inspector
         .submit(connection -> {
-          long timeline = History.timeline(connection);
+          Stall stall = storage.lanes().commits.stallOf(instance, Standing.of(connection));
+          advice.set(storage.adviceOn(stall));
           try {
             storage.standbys.proveWait(connection, instance);
             return commit.run(connection);
           } catch (SQLException e) {
-            storage.seekSuccessorOf(timeline);
+            storage.seekSuccessorOf(stall);
             throw e;
           }
         })
         .handleAsync(
-            (done, failure) -> failure == null ? done : new Sighting.Unreachable(why(failure)),
+            (done, failure) ->
+                failure == null ? done : new Sighting.Unreachable(why(failure) + advice.get()),
             loop);
   }
 

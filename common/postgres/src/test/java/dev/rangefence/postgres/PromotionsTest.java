@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -240,9 +241,6 @@ class PromotionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a standby's restart looks like its promotion",
-      withExceptions = AssertionError.class)
   void norWhileItsSynchronousStandbyRestarts() throws IOException {
     another = follow("another");
     long inUse = awaitTheStandby();
@@ -252,6 +250,95 @@ class PromotionsTest {
 
     Servers.await(() -> reviewAndLook(inUse) != inUse || problem().contains(nameOf(standby)));
     assertThat(node.instance().id()).isEqualTo(inUse);
+  }
+
+  @Test
+  void norIfItRestartsTooAndTheRefusalNamesBoth() throws IOException {
+    another = follow("another");
+    awaitTheStandby();
+    promoteOnceCaughtUp();
+    another.close();
+    primary.close();
+    primary =
+        LocalPostgres.start(
+            folder.resolve("primary"), primary.port(), List.of(), "synchronous_standby_names='*'");
+    long restarted = node.instance().id();
+
+    Servers.await(
+        () -> node.instance().id() != restarted || admit().toString().contains(nameOf(standby)));
+
+    assertThat(node.instance().id()).isEqualTo(restarted);
+    assertThat(admit().toString()).contains(nameOf(primary), nameOf(standby));
+  }
+
+  /** The primary has never seen that host, and the address does not name its standby. */
+  @Test
+  void norForAHostWithoutWhichItHasCommitted() throws IOException {
+    another = standby;
+    primary.backUpTo(folder.resolve("far"), true);
+    standby = Servers.start(folder.resolve("far"), another.asPrimary());
+    node.close();
+    node = new Node(both());
+    long inUse = awaitTheStandby();
+    promoteOnceCaughtUp();
+    awaitProbes(inUse);
+
+    another.close();
+
+    Servers.await(() -> reviewAndLook(inUse) != inUse || problem().contains(nameOf(standby)));
+    assertThat(node.instance().id()).isEqualTo(inUse);
+    assertThat(problem()).contains(nameOf(primary), nameOf(standby));
+  }
+
+  @Test
+  void aStandbyWhichMayConfirmNoCommitIsNoReasonToStay() throws IOException {
+    primary.backUpTo(folder.resolve("replica"), true);
+    String named = primary.asPrimary().replace("user=", "application_name=reports user=");
+    another = Servers.start(folder.resolve("replica"), named);
+    awaitSenders(2);
+    nameThreeHosts();
+    name("walreceiver");
+    Servers.await(() -> admit() instanceof Instance);
+    node.admit();
+    long former = node.instance().id();
+    awaitProbes(former);
+
+    standby.promote();
+
+    Servers.await(() -> reviewAndLook(former) != former || problem().contains("a primary too"));
+    assertThat(node.instance().id()).isNotEqualTo(former);
+  }
+
+  /** A probe begins only once the one before it has returned. */
+  private void awaitProbes(long admitted) {
+    String latest = "select max(xmin::text::bigint) from rangefence.slots where slot in (28, 29)";
+    for (int probe = 0; probe < 3; probe++) {
+      String before = primary.sql(latest);
+      Servers.await(() -> {
+        node.store.reviewStandbys(admitted);
+        return !primary.sql(latest).equals(before);
+      });
+    }
+  }
+
+  @Test
+  void probesThatFailForALockShowNoStall() throws SQLException {
+    long inUse = awaitTheStandby();
+    String waiting = "select count(*) from pg_locks where not granted";
+    try (Connection connection = Connections.to(primary.url(), null).connectTo(0);
+        Statement indexing = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      indexing.execute("lock rangefence.objects in share mode");
+
+      for (int probe = 0; probe < 4; probe++) {
+        reviewAndLook(inUse);
+        reviewAndLook(inUse);
+        assertThat(node.write("door", 2 + probe, "revoked")).isNotEqualTo(APPLIED);
+        Servers.await(() -> primary.sql(waiting).equals("0"));
+      }
+
+      assertThat(problem()).isEmpty();
+    }
   }
 
   @ParameterizedTest
