@@ -62,19 +62,75 @@ def test_no_second_node_with_a_disk_is_taken_away(release: Release, role: str) -
     assert images(release, role) == ["next"] * 3
 
 
-def test_a_larger_disk_reaches_every_claim(release: Release) -> None:
+def bind_claims(release: Release) -> None:
     growing = {"apiVersion": "storage.k8s.io/v1", "kind": "StorageClass", "provisioner": "none"}
     growing |= {"metadata": {"name": "growing"}, "allowVolumeExpansion": True}
-    release.call("kubectl", "create", "-f", "-", text=json.dumps(growing))
+    release.call("kubectl", "apply", "-f", "-", text=json.dumps(growing))
     for claim in release.get("pvc"):
         release.patch(f"pvc/{claim}", spec={"storageClassName": "growing"})
         release.patch(f"pvc/{claim}", status={"phase": "Bound"})
 
+
+def sizes(release: Release) -> list[str]:
+    return [it["spec"]["resources"]["requests"]["storage"] for it in release.get("pvc").values()]
+
+
+def test_a_larger_disk_reaches_every_claim(release: Release) -> None:
+    bind_claims(release)
+
     release.helm("upgrade", "--reuse-values", "--set=storage.disk=200Gi")
     finish(release, release.roll(), storage=3)
 
-    sizes = [it["spec"]["resources"]["requests"]["storage"] for it in release.get("pvc").values()]
-    assert sizes == ["10Gi"] * 3 + ["200Gi"] * 3
+    assert sizes(release) == ["10Gi"] * 3 + ["200Gi"] * 3
+
+
+def test_a_disk_grows_though_its_pod_is_not_ready(release: Release) -> None:
+    bind_claims(release)
+    make_unready(release, "shop-storage-1")
+
+    release.helm("upgrade", "--reuse-values", "--set=storage.disk=200Gi")
+    roll = release.roll()
+    until(lambda: "2 are ready" in release.output_of_roll())
+
+    roll.kill()
+    assert sizes(release) == ["10Gi"] * 3 + ["200Gi"] * 3
+
+
+def test_no_claim_shrinks(release: Release) -> None:
+    bind_claims(release)
+    for pod, size in enumerate(["1Ti", "210G", "220G"]):
+        wish = {"resources": {"requests": {"storage": size}}}
+        release.patch(f"pvc/data-shop-storage-{pod}", spec=wish)
+
+    release.helm("upgrade", "--reuse-values", "--set=storage.disk=200Gi")
+    finish(release, release.roll(), storage=3)
+
+    assert sizes(release)[3:] == ["1Ti", "200Gi", "220G"]
+
+
+def make_unready(release: Release, *storage_pods: str) -> None:
+    for pod in storage_pods:
+        release.set_ready(pod, ready=False)
+    left = 3 - len(storage_pods)
+    until(lambda: release.get("pdb")["shop-storage"]["status"]["currentHealthy"] == left)
+
+
+def test_of_two_unready_pods_only_one_that_runs_no_node_is_replaced(release: Release) -> None:
+    running = {"name": "storage", "image": "first", "imageID": "", "restartCount": 0}
+    running |= {"ready": False, "started": True}
+    release.patch("pod/shop-storage-2", status={"containerStatuses": [running]})
+    make_unready(release, "shop-storage-1", "shop-storage-2")
+
+    release.helm("upgrade", "--reuse-values", "--set=storage.image=next")
+    roll = release.roll()
+    until(lambda: "1 are ready" in release.output_of_roll())
+
+    pods = release.get("pods", "storage").items()
+    left = [name for name, it in pods if it["spec"]["containers"][0]["image"] == "first"]
+    assert left == ["shop-storage-0", "shop-storage-2"]
+    assert "shop-storage-2 runs, but is not ready" in release.output_of_roll()
+    finish(release, roll, storage=1)
+    assert images(release, "storage") == ["next"] * 3
 
 
 @pytest.mark.parametrize("role", ["cache", "gateway"])
@@ -88,7 +144,7 @@ def test_a_pod_without_a_disk_is_replaced_though_it_never_ends(release: Release,
     until(lambda: release.get("pods", role).keys() > before.keys())
 
 
-def test_the_last_chart_gives_way_one_pod_at_a_time(plane: ControlPlane) -> None:
+def test_the_last_chart_gives_way_and_returns_one_pod_at_a_time(plane: ControlPlane) -> None:
     release = Release(plane)
     release.helm("install", chart=Path(os.environ["LAST_RELEASE"]) / "deploy/chart")
     release.start_pods(PODS)
@@ -103,3 +159,13 @@ def test_the_last_chart_gives_way_one_pod_at_a_time(plane: ControlPlane) -> None
 
     assert images(release, "controller") == ["next"] * 3
     assert release.get("statefulsets").keys() == {"shop-controller", "shop-storage"}
+
+    release.call("helm", "rollback", "shop", "1")
+    assert release.get("deployments").keys() == {"shop-cache", "shop-gateway"}
+    finish(release, release.roll(), controller=2, storage=2, cache=2, gateway=1)
+    assert not release.get("deployments")
+
+    release.helm(*upgrade)
+    finish(release, release.roll(), controller=2, storage=2, cache=2, gateway=1)
+    release.call("helm", "uninstall", "shop")
+    assert not release.get("deployments,statefulsets")
