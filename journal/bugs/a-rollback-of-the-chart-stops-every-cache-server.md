@@ -1,6 +1,6 @@
 # A rollback of the chart stopped every cache server
 
-An independent test of [the chart's fix](an-upgrade-of-the-chart-takes-a-second-node-away.md) found four bugs in it, on a real control plane.
+An independent test of [the chart's fix](an-upgrade-of-the-chart-takes-a-second-node.md) found four bugs in it, on a real control plane.
 
 | How it showed | Cause | Fix |
 |---|---|---|

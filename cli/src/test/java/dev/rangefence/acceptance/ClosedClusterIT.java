@@ -172,6 +172,18 @@ final class ClosedClusterIT {
   }
 
   @Test
+  void eachShareDecidesWhetherItsOwnFilesMayBePartial() throws IOException {
+    Path empty = Files.createFile(folder.resolve("empty"));
+    Path file = Files.writeString(folder.resolve("grants"), GRANTS);
+    cli.run("import", empty, file, "--share=1/2").fails(2, "--partial");
+
+    cli.ok("import", empty, file, "--share=1/2", "--partial");
+    cli.ok("import", empty, file, "--share=2/2");
+
+    assertThat(cli.ok("get", "bob").out()).isEqualTo("viewer");
+  }
+
+  @Test
   @ExpectedToFail("servers take any loader's writes until the cluster opens")
   void suchARunAddsNoKeyAfterTheLastCheck() {
     try (RangefenceClient own = loadAda(GRANTS_NAME);

@@ -28,9 +28,28 @@ final class LinkedDrainIT {
     LinkedCache app =
         LinkedCache.builder("app", "127.0.0.1:" + ports.port(0))
             .join(cluster.addresses(Role.CACHE).getFirst().toString());
+    awaitUp(app);
+    return app;
+  }
+
+  private static void awaitUp(LinkedCache app) {
     assertThat(Waiting.until(Duration.ofSeconds(60), () -> app.health().state() == Health.State.UP))
         .isTrue();
-    return app;
+  }
+
+  @Test
+  void aNameThatTwoNodesShareIsRefused() {
+    try (LocalCluster cluster = smallCluster();
+        PortClaim ports = PortClaim.any(2);
+        LinkedCache twin =
+            LinkedCache.builder("storage-1", "127.0.0.1:" + ports.port(0))
+                .join(cluster.addresses(Role.CACHE).getFirst().toString())) {
+      awaitUp(twin);
+
+      Cli.on(cluster).run("drain", "storage-1").fails(3, "both", "another name");
+
+      assertThat(twin.health().state()).isNotEqualTo(Health.State.DRAINING);
+    }
   }
 
   @Test

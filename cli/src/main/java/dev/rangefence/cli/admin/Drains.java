@@ -69,13 +69,17 @@ public final class Drains {
   }
 
   private static boolean isCacheServer(Target target, String node) {
-    if (target.admin().status().join().servers().stream().anyMatch(s -> s.name().equals(node))) {
-      return true;
-    } else if (storageNode(target.storage().overview().join(), node).isPresent()) {
-      return false;
+    boolean caches =
+        target.admin().status().join().servers().stream().anyMatch(s -> s.name().equals(node));
+    if (caches != storageNode(target.storage().overview().join(), node).isPresent()) {
+      return caches;
     }
     throw new CommandFailure(
-        Exit.REFUSED, "no running cache server or storage node is named '" + node + "'");
+        Exit.REFUSED,
+        caches
+            ? "both a cache server and a storage node are named '%s'. Restart the cache server under another name"
+                .formatted(node)
+            : "no running cache server or storage node is named '" + node + "'");
   }
 
   private static Optional<StorageOverview.Node> storageNode(StorageOverview overview, String name) {

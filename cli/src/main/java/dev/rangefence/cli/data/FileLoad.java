@@ -18,14 +18,16 @@ import org.apache.commons.codec.digest.DigestUtils;
 final class FileLoad implements Load.Filler {
   private static final int THREADS = Runtime.getRuntime().availableProcessors();
 
+  /** Any may be partial here, since each share has judged its own before it wrote them. */
   private final List<ImportFile> files;
+
   private final Share share;
   private final Map<Integer, CheckedFile> checked = new ConcurrentHashMap<>();
   private final String source;
 
   /** The check comes first: a file that changes before it is hashed then gives no key. */
   FileLoad(List<ImportFile> files, Share share) throws IOException {
-    this.files = files;
+    this.files = files.stream().map(it -> new ImportFile(it.name(), it.opener(), true)).toList();
     this.share = share;
     share.forEach(
         files.size(), THREADS, piece -> checked.put(piece, new CheckedFile(files.get(piece))));
