@@ -29,3 +29,5 @@ A server that answers nothing fast for three round trips in a row counts as a sl
 `RoundTripTest`, and three stories in `WriteStoriesTest`: a slow link, that link once it is fast again, and a killed client after one, two and five slow refusals.
 
 The story that had been marked as expected to fail still failed with the fix. It held back only writes, and let the pings between them pass at once. That is the old bug's story, told several times, and no client can pass both. It now slows everything on the link.
+
+This fix let [a write outlive its client once the link had healed](a-healed-link-stretches-a-late-write.md).

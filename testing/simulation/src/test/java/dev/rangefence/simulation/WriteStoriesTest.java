@@ -202,6 +202,17 @@ class WriteStoriesTest extends WriteStory {
     assertGrantExpiresWithItsClient();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 2500})
+  void soDoesOneThatIsTheFirstCallAfterTheLinkHasHealed(int idleMillis) {
+    assertThat(writeOverASlowLink()).isInstanceOf(Committed.class);
+    assertThat(writeOverASlowLink()).isInstanceOf(Committed.class);
+    world.runFor(ofMillis(idleMillis));
+
+    stalledGrant("app", ofSeconds(60));
+    assertGrantExpiresWithItsClient();
+  }
+
   /** The two directions stand still in turn, so that a round trip takes 1.8 s. */
   private WriteOutcome writeOverASlowLink() {
     CompletableFuture<WriteOutcome> write =
