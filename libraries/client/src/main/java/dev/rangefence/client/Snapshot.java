@@ -22,7 +22,7 @@ public interface Snapshot {
     return getAll(List.of(key)).get(0);
   }
 
-  /** Reads up to 1,024 keys, and answers in their order. */
+  /** Reads any number of keys, within {@link #MAX_KEYS}, and answers in their order. */
   List<Versioned> getAll(List<Key> keys);
 
   /** As {@link #get}. The future fails only with a {@link ReadException}. */

@@ -115,11 +115,7 @@ final class SnapshotRun implements Snapshot {
 
   @Override
   public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys) {
-    return read(List.copyOf(keys), Limits.MAX_KEYS_PER_READ);
-  }
-
-  private CompletableFuture<List<Versioned>> read(List<Key> keys, int limit) {
-    return step(keys, limit, (slot, index) -> set.versioned(slot));
+    return step(List.copyOf(keys), MAX_KEYS, (slot, index) -> set.versioned(slot));
   }
 
   @Override
@@ -178,7 +174,7 @@ final class SnapshotRun implements Snapshot {
     if (tooMany != null) {
       throw tooMany.toReadException();
     }
-    return read(Listing.keysToRead(pages), MAX_KEYS).thenApply(all -> Listing.fill(pages, all));
+    return getAllAsync(Listing.keysToRead(pages)).thenApply(all -> Listing.fill(pages, all));
   }
 
   private <R> R await(Supplier<CompletableFuture<R>> step) {

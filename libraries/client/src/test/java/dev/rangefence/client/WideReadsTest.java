@@ -76,6 +76,18 @@ final class WideReadsTest {
   }
 
   @Test
+  void oneStepMayHaveThousandsOfKeysWithinTheLimitOnBytes() {
+    RangefenceClient client = cluster.client(it -> it.readMemoryBytes(400_000));
+    List<Key> keys = fill("k", 5000, "v".repeat(100));
+
+    List<Versioned> most =
+        world.await(client.snapshotAsync(view -> view.getAllAsync(keys.subList(0, 3000))));
+
+    assertThat(most).isEqualTo(keys.stream().limit(3000).map(cluster::get).toList());
+    assertTooLarge(client.snapshotAsync(view -> view.getAllAsync(keys)));
+  }
+
+  @Test
   void aStepDoesNotWaitForALaterOneThatIsStuck() {
     RangefenceClient client = cluster.client(it -> it.copies(Copies.NONE));
     List<Key> keys = fill("k", 3, "v");

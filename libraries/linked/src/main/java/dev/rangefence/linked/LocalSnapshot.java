@@ -8,7 +8,6 @@ import dev.rangefence.client.Reason;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +54,7 @@ final class LocalSnapshot implements Snapshot {
     requireOpen();
     keysRead += keys.size();
     // Past a limit the client decides, since it counts each key once and words the refusal.
-    boolean fits = keys.size() <= Limits.MAX_KEYS_PER_READ && keysRead <= MAX_KEYS;
+    boolean fits = keysRead <= MAX_KEYS;
     List<Versioned> answers =
         fits && !spoiled ? reads.copyIfHits(keys, startNanos, heldBytes) : null;
     if (answers == null) {

@@ -21,17 +21,20 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * Reads clauses side by side in one run of a snapshot, and follows each listing to its end. To read
- * a page's values it must unpack the keys, so it takes room for those first.
+ * Reads clauses side by side in one run of a snapshot, and follows each listing to its end. It then
+ * reads all listed values in one step. For that it must unpack the keys, so it takes room first.
  */
 final class ClauseReader {
   private record WantedKey(Key key, Consumer<Versioned> taker) {}
 
   private record WantedPage(Finding.OfPrefix of, ListCursor cursor) {}
 
+  private record WantedValues(Listing page, Consumer<Versioned> taker) {}
+
   private final Snapshot view;
   private final MemoryPool.Account memory;
   private final ReadRoom room;
+  private final List<WantedValues> valued = new ArrayList<>();
   private int keys;
   private long listedBytes;
 
@@ -60,23 +63,24 @@ final class ClauseReader {
         pages.add(new WantedPage(listed, clause.firstPage()));
       }
     }
-    return CompletableFuture.allOf(inParts(keys, reader::get), inParts(pages, reader::list))
+    return CompletableFuture.allOf(reader.get(keys), reader.listInParts(pages))
+        .thenCompose(_ -> reader.get(reader.unpack()))
         .thenApply(_ -> Arrays.asList(found));
   }
 
-  private static <T> CompletableFuture<Void> inParts(
-      List<T> all, Function<List<T>, CompletableFuture<Void>> read) {
+  private CompletableFuture<Void> listInParts(List<WantedPage> all) {
     return CompletableFuture.allOf(
-        partsOf(all).stream().map(read).toArray(CompletableFuture[]::new));
+        all.stream()
+            .gather(Gatherers.windowFixed(Math.clamp(all.size(), 1, Limits.MAX_KEYS_PER_READ)))
+            .map(this::list)
+            .toArray(CompletableFuture[]::new));
   }
 
-  private static <T> List<List<T>> partsOf(List<T> all) {
-    return all.stream()
-        .gather(Gatherers.windowFixed(Math.clamp(all.size(), 1, Limits.MAX_KEYS_PER_READ)))
-        .toList();
-  }
-
+  /** In one step, so that the client can tell one read that is too large from too many reads. */
   private CompletableFuture<Void> get(List<WantedKey> wanted) {
+    if (wanted.isEmpty()) {
+      return completedFuture(null);
+    }
     return view.getAllAsync(wanted.stream().map(WantedKey::key).toList())
         .thenAccept(answers -> {
           for (int i = 0; i < wanted.size(); i++) {
@@ -101,35 +105,28 @@ final class ClauseReader {
     return view.listAllAsync(wanted.stream().map(WantedPage::cursor).toList())
         .thenCompose(pages -> {
           count(pages);
-          List<WantedKey> values = unpack(wanted, pages);
           List<WantedPage> further = new ArrayList<>();
           for (int i = 0; i < wanted.size(); i++) {
             Finding.OfPrefix listed = wanted.get(i).of;
+            if (listed.wantsValues()) {
+              valued.add(new WantedValues(pages.get(i), listed::addValue));
+            }
             listed
                 .add(pages.get(i))
                 .ifPresent(cursor -> further.add(new WantedPage(listed, cursor)));
           }
-          CompletableFuture<Void> read = completedFuture(null);
-          // In turn, so that the client can tell one read that is too large from too many reads.
-          for (List<WantedKey> part : partsOf(values)) {
-            read = read.thenCompose(_ -> get(part));
-          }
-          return further.isEmpty() ? read : read.thenCompose(_ -> inParts(further, this::list));
+          return listInParts(further);
         });
   }
 
   /** Gives the keys whose values are wanted. It takes room for all of them, or unpacks none. */
-  private List<WantedKey> unpack(List<WantedPage> wanted, List<Listing> pages) {
-    int[] valued =
-        IntStream.range(0, pages.size()).filter(i -> wanted.get(i).of.wantsValues()).toArray();
-    if (!room.tryTake(
-        Arrays.stream(valued).mapToObj(pages::get).mapToLong(ReadRoom::unpackedBytes).sum())) {
+  private List<WantedKey> unpack() {
+    if (!room.tryTake(valued.stream().mapToLong(it -> ReadRoom.unpackedBytes(it.page)).sum())) {
       throw new BadCommand(ReadRoom.NONE_LEFT);
     }
     List<WantedKey> values = new ArrayList<>();
-    for (int i : valued) {
-      Consumer<Versioned> taker = wanted.get(i).of::addValue;
-      pages.get(i).keys().forEach(key -> values.add(new WantedKey(key, taker)));
+    for (WantedValues each : valued) {
+      each.page.keys().forEach(key -> values.add(new WantedKey(key, each.taker)));
     }
     return values;
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +48,27 @@ class ExactReadsTest {
         .startsWith("*4|*2|$1|1|$19|" + rig.versionOf("a") + "|*2|$-1|$20|" + rig.versionOf("none"))
         .contains("|*4|$88|" + digest + "|*1|$12|{u}/in/staff|$-1|$-1|*4|")
         .endsWith("|*1|$7|{t}/one|*1|$19|" + rig.versionOf("{t}/one") + "|*1|$5|first|");
+  }
+
+  @Test
+  void allListedValuesComeInOneRoundTrip() {
+    StringBuilder read = new StringBuilder("RF.READ");
+    for (int tag = 0; tag < 5; tag++) {
+      read.append(" VALUES {wide").append(tag).append('}');
+      for (int i = 1000; i < 2000; i++) {
+        Versioned value = new Versioned(Bytes.utf8(tag + ":" + i), new Version(1));
+        rig.client.table.put(Key.of("{wide" + tag + "}" + i), value);
+      }
+    }
+    rig.client.holding = true;
+    rig.ask(read.toString());
+    for (int page = 0; page < 5; page++) {
+      rig.finish(0, Duration.ZERO);
+    }
+
+    assertThat(rig.finish(0, Duration.ZERO))
+        .containsSubsequence("*1000|$6|0:1000|", "0:1999|*4|", "*1000|$6|4:1000|")
+        .endsWith("4:1999|");
   }
 
   @Test
