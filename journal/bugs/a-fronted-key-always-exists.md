@@ -11,3 +11,13 @@ Making such a key absent was the other option. It would break every program that
 Node, Redis clients, decoders, `readInPlace` and the exit code of `get` have only the value to go by. `aKeyWithNoRowsHasNoValue` in `FrontedReadsTest` is expected to fail.
 
 Tests: `FrontReadsIT`, which also runs the manual's check, `FrontedReadsTest` and `test_answers.py`.
+
+## Why the rest stays open
+
+Two programs send the same `GET` of a key with no rows. One follows the manual of 0.4.0, which says that a fronted key is never absent, and parses the reply. The other asks only whether the reply is null.
+The first needs `[]` and the second needs null, and the gateway cannot tell them apart. The same holds for Node's `value`, a decoder's `Optional`, the two calls of a `ValueReader`, and the exit code of `get`. So each fix breaks programs that follow the manual, for the sake of some that do not.
+
+We designed that change once more: no value anywhere, but for `value()` in Java. We did not build it, for two further reasons.
+During a rolling upgrade the answer would depend on the gateway. And a mistyped prefix, which is absent today, would look like "no rows" to a list of bans.
+
+Node's entries now have `found`, which means what it does in Java, and the README's check uses it. An object is always true in JavaScript, so Python's way is closed there. It is not enumerable, so entries compare and print as before.

@@ -4,7 +4,7 @@ An independent test found it, and [the first fix](connectors-outlasted-their-fau
 
 A snapshot's function starts two `async` helpers, and awaits them in turn. A rerun rejects the reads of both. The function ends at the first, nobody ever awaits the second, and Node exits on that rejection.
 
-## Fix
+## The first attempt
 
 Each run has a context of its own, by `AsyncLocalStorage`. Once a run is discarded, a hook of `node:v8` marks each promise that settles in its context as handled. The run that stands, and all other code, keep Node's usual rule.
 
@@ -26,5 +26,17 @@ A helper of a discarded run that rejects later than that still counts as unhandl
 
 ## Taken back
 
-**The bug is open again, and its test is marked.** An independent test found that this fix hid the unhandled rejections of unrelated code, if a snapshot had first opened a socket that both use. On Node 20, one snapshot also raised every later `await` from about 50 to 300 ns. Node still exited when a step failed, and not only at a rerun.
+An independent test found that this fix hid the unhandled rejections of unrelated code, if a snapshot had first opened a socket that both use. On Node 20, one snapshot also raised every later `await` from about 50 to 300 ns. Node still exited when a step failed, and not only at a rerun.
 The test suggests noting each promise's run when the promise is made, and not when it settles. That would keep the cost.
+
+## The fix that stands
+
+It goes by the error, and not by the promise. The client remembers each error that a view throws. From the first of them on it wraps `process.emit`, and keeps back an `unhandledRejection` whose reason is such an error, or has one among its causes.
+So an application's own listener does not hear of it, every other rejection keeps Node's rule, and no `await` pays anything. It covers reruns, failed steps, slow cleaning up and reads after a discarded run, with no limit of time.
+
+Two things must still be heard:
+
+- The snapshot's own rejection. It gets a copy of the error, which is nobody's.
+- A failed read that the function never awaits, if the function returns. Say that `view.get(ban).then(note)` fails. The exit had kept "no ban" from being returned, so now the snapshot rejects.
+
+What is left: a helper that replaces the error with one that names no cause, since nothing tells that from a mistake of its own. Its test is marked. And `--unhandled-rejections=strict` exits before any event.

@@ -8,6 +8,22 @@ export type Version = string;
 export interface Entry {
   readonly value: Buffer | null;
   readonly version: Version;
+
+  /** Whether the key has a value. The key of a fronted table is found only if it has rows. */
+  readonly found: boolean;
+}
+
+const NO_ROWS = Buffer.from("[]");
+
+function isFronted(version: Version): boolean {
+  return BigInt(version) >> 59n === 0b1110n;
+}
+
+/** @internal `found` is not enumerable, so an entry equals a plain `{ value, version }`. */
+export function entryOf(value: Buffer | null, digits: Buffer): Entry {
+  const version = digits.toString();
+  const found = value !== null && !(value.equals(NO_ROWS) && isFronted(version));
+  return Object.defineProperty({ value, version, found }, "found", { enumerable: false });
 }
 
 /** @internal The digest, the keys, and their versions and values if those were asked for. */
@@ -63,7 +79,7 @@ export class Listing {
       throw new TypeError("this listing has only keys: read it with { values: true }");
     }
     return new Map(
-      this.keys.map((key, i) => [key, { value: values[i], version: versions[i].toString() }]),
+      this.keys.map((key, i) => [key, entryOf(values[i], versions[i])]),
     );
   }
 

@@ -1,4 +1,4 @@
-import { type Entry, type Key, Listing, type ListReply, toBytes } from "./answers.js";
+import { type Entry, entryOf, type Key, Listing, type ListReply, toBytes } from "./answers.js";
 
 export interface ListOptions {
   /** Whether to read the keys' values and versions too. */
@@ -39,7 +39,7 @@ export abstract class Reader {
     const found = await this.answer(clauses);
     return clauses.map(({ id }) => {
       const [value, version] = found.get(id) as [Buffer | null, Buffer];
-      return { value, version: version.toString() };
+      return entryOf(value, version);
     });
   }
 

@@ -1,6 +1,7 @@
 import type { Entry, Key, Listing } from "./answers.js";
 import { ReadError } from "./errors.js";
 import { type Answers, type Clause, distinct, type ListOptions, Reader } from "./reader.js";
+import { Rejections } from "./rejections.js";
 
 type Send = (words: Key[]) => Promise<unknown>;
 
@@ -14,8 +15,10 @@ function mayGoUnheard<T>(call: Promise<T>): Promise<T> {
 
 /** One run's view. Calls that are made side by side travel as one step. */
 class Snapshot extends Reader {
+  readonly #rejections = new Rejections();
   #changed = false;
   #ended = false;
+  #threw = false;
   #waiting: Clause[][] = [];
   #lastStep: Promise<unknown> = Promise.resolve();
 
@@ -46,11 +49,15 @@ class Snapshot extends Reader {
 
   protected async answer(clauses: Clause[]): Promise<Answers> {
     if (this.#ended) {
-      throw new Error("a snapshot may be used only until its function has ended");
+      const late = new Error("a snapshot may be used only until its function has ended");
+      throw this.#changed || this.#threw ? this.#rejections.adopt(late) : late;
     }
     if (this.#waiting.push(clauses) === 1) {
       // The turn lets chains of promises of different lengths all get this far.
-      const step = (): Promise<Answers> => new Promise(setImmediate).then(() => this.#step());
+      const step = (): Promise<Answers> =>
+        new Promise(setImmediate)
+          .then(() => this.#step())
+          .catch((error) => Promise.reject(this.#rejections.adopt(error)));
       this.#lastStep = this.#lastStep.then(step, step);
     }
     return this.#lastStep as Promise<Answers>;
@@ -77,10 +84,25 @@ class Snapshot extends Reader {
     return this.known;
   }
 
-  /** Says whether what the function made of this view stands. */
-  end(): boolean {
-    this.#ended = true;
-    return !this.#changed;
+  /** Gives null if what the function made of this view does not stand. */
+  async run<T>(reader: (view: Reader) => Promise<T>): Promise<{ result: T } | null> {
+    let result: T;
+    try {
+      result = await reader(this);
+    } catch (error) {
+      this.#threw = true;
+      if (this.#changed) {
+        return null;
+      }
+      throw Rejections.forCaller(error);
+    } finally {
+      this.#ended = true;
+    }
+    if (this.#changed) {
+      return null;
+    }
+    await this.#rejections.requireHeard();
+    return { result };
   }
 }
 
@@ -88,15 +110,9 @@ class Snapshot extends Reader {
 export async function readInSteps<T>(send: Send, reader: (view: Reader) => Promise<T>): Promise<T> {
   let view = new Snapshot(send, "0", new Map());
   for (;;) {
-    try {
-      const result = await reader(view);
-      if (view.end()) {
-        return result;
-      }
-    } catch (error) {
-      if (view.end()) {
-        throw error;
-      }
+    const standing = await view.run(reader);
+    if (standing) {
+      return standing.result;
     }
     view = new Snapshot(send, view.token, view.known);
   }

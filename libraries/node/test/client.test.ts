@@ -1,4 +1,4 @@
-import { deepEqual, equal, rejects, throws } from "node:assert/strict";
+import { deepEqual, equal, match, rejects, throws } from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -44,7 +44,9 @@ async function losingReplyTo(t: TestContext, command: string, closes: boolean): 
     near.on("close", () => far.end()).on("error", () => {});
   }).listen(0, "127.0.0.1");
   await once(relay, "listening");
-  const redis = createClient({ url: `redis://127.0.0.1:${(relay.address() as AddressInfo).port}` });
+  const redis = createClient({
+    url: `redis://127.0.0.1:${(relay.address() as AddressInfo).port}`,
+  });
   await redis.on("error", () => {}).connect();
   t.after(() => {
     redis.destroy();
@@ -55,7 +57,9 @@ async function losingReplyTo(t: TestContext, command: string, closes: boolean): 
 
 test("the README runs", async () => {
   const blocks = [...readFileSync("README.md", "utf8").matchAll(/```js\n(.*?)```/gs)];
-  execFileSync("node", ["--input-type=module"], { input: blocks.map((it) => it[1]).join("") });
+  execFileSync("node", ["--input-type=module"], {
+    input: blocks.map((it) => it[1]).join(""),
+  });
   equal(String((await client.get("{shop}/owner")).value), "bo");
 });
 
@@ -154,12 +158,120 @@ test("a rerun does not end the process over reads that are not awaited yet", () 
   });
 });
 
-test("nor over the function's own promises", { todo: "a rerun rejects those too" }, () => {
+test("nor over the function's own promises", () => {
   rerunInAProcess("{unheard-helper}", async (view) => {
     for (const call of ["a", "b"].map(async (key) => (await view.get(key)).value)) {
       await call;
     }
   });
+});
+
+test("nor over helpers that wrap the error, clean up slowly, or read after the run", () => {
+  rerunInAProcess("{unheard-late}", async (view) => {
+    const pause = () => new Promise((resolve) => setTimeout(resolve, 100));
+    for (const call of [
+      view.get("a"),
+      view.get("b").catch((cause) => Promise.reject(new Error("wrapped", { cause }))),
+      view.get("c").finally(pause),
+      Promise.all([view.get("d"), view.get("e")]),
+      pause().then(() => view.get("f")),
+    ]) {
+      await call;
+    }
+  });
+});
+
+test("nor over a helper whose error names no cause", {
+  todo: "it is like any other",
+}, () => {
+  rerunInAProcess("{unheard-replaced}", async (view) => {
+    const second = view.get("b").catch(() => Promise.reject(new Error("replaced")));
+    await view.get("a");
+    await second;
+  });
+});
+
+test("a rejection of the function's own still ends the process, also in a rerun", () => {
+  const careless = (view: Reader) =>
+    view.get("a").catch(() => void Promise.reject(new Error("the function's own")));
+  throws(() => rerunInAProcess("{unheard-own}", careless), /Error: the function's own/);
+});
+
+/** Gives what `use` makes of a client whose reads all fail, in a process that exits as many do. */
+function failInAProcess(use: (client: Client) => Promise<unknown>): string {
+  const input = `
+    import { Client } from "rangefence";
+    import { createClient } from "redis";
+    process.on("unhandledRejection", (error) => { throw error; });
+    process.on("warning", (warning) => { throw warning; });
+    process.stdout.write(String(await (${use})(new Client(createClient())).catch(String)));`;
+  return String(execFileSync("node", ["--input-type=module"], { input, stdio: "pipe" }));
+}
+
+test("a failed step fails the snapshot, and not the process", () => {
+  const inTurn = (failing: Client) =>
+    failing.snapshot(async (view) => {
+      for (const call of ["a", "b"].map(async (key) => view.get(key))) {
+        await call;
+      }
+    });
+  match(failInAProcess(inTurn), /^ReadError/);
+});
+
+test("it does so even if the function never awaits it", () => {
+  const deaf = (failing: Client) =>
+    failing.snapshot(async (view) => {
+      const bans: unknown[] = [];
+      view.get("ban").then((ban) => bans.push(ban));
+      await view.get("optional").catch(String);
+      return bans.length === 0;
+    });
+  match(failInAProcess(deaf), /^ReadError/);
+});
+
+test("but not if the function handles it some turns later", () => {
+  const slow = (failing: Client) =>
+    failing.snapshot(async (view) => {
+      const derived = view.get("a").then(String);
+      await view.get("b").catch(String);
+      await view.get("c").catch(String);
+      return derived.catch(() => "handled");
+    });
+  equal(failInAProcess(slow), "handled");
+});
+
+test("a failed snapshot that nobody awaits still ends the process", () => {
+  for (const careless of [
+    async (failing: Client) => void failing.snapshot((view) => view.get("a")),
+    async (failing: Client) =>
+      void failing.snapshot((view) =>
+        view.get("a").catch((cause) => Promise.reject(new Error("wrapped", { cause }))),
+      ),
+  ]) {
+    throws(() => failInAProcess(careless), /ReadError/);
+  }
+});
+
+test("a fronted key is found only if it has rows, and a stored [] is a value", async () => {
+  const [kept, fleeting] = [0b11100n << 58n, (0b11110n << 58n) - 1n];
+  for (const [text, number, found] of [
+    ["[]", kept, false],
+    ["[]", fleeting, false],
+    ['[{"n":1}]', kept, true],
+    ["[]", 4294967297n, true],
+    ["", 4294967297n, true],
+    [null, -1n, false],
+  ] as const) {
+    const [value, version] = [text === null ? null : Buffer.from(text), String(number)];
+    const gateway = createClient();
+    Object.defineProperties(gateway, {
+      isOpen: { value: true },
+      sendCommand: { value: async () => [[value, Buffer.from(version)]] },
+    });
+    const entry = await new Client(gateway).get("key");
+    equal(entry.found, found);
+    deepEqual(entry, { value, version });
+  }
 });
 
 test("calls side by side share a round trip", async () => {
