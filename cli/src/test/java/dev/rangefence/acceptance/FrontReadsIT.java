@@ -217,6 +217,28 @@ class FrontReadsIT {
   }
 
   @Test
+  void rowsPastTheLimitAreTooLarge() {
+    database.psql(
+        "insert into grants select -n, repeat('x', n * 1000000) from unnest('{9, 10, 17}'::int[])"
+            + " n");
+    try (RangefenceClient patient =
+        cluster.access().clientBuilder().readTimeout(Duration.ofMinutes(1)).build()) {
+      assertTooLarge(patient, "sql/acl/-17");
+      if (!inMemory) {
+        assertTooLarge(patient, "sql/acl/-9", "sql/acl/-10", "sql/t/1");
+      }
+    } finally {
+      database.psql("delete from grants where securable < 0");
+    }
+  }
+
+  private static void assertTooLarge(RangefenceClient reader, String... keys) {
+    assertThatThrownBy(() -> reader.getAll(Stream.of(keys).map(Key::of).toList()))
+        .isInstanceOfSatisfying(
+            ReadException.class, e -> assertThat(e.reason()).isEqualTo(Reason.TOO_LARGE));
+  }
+
+  @Test
   void existsIsRefusedSinceItCouldOnlySayYes() throws Exception {
     try (Jedis redis = gateway()) {
       assertThatThrownBy(() -> redis.exists("none", "sql/t/404")).hasMessageContaining("no rows");

@@ -45,6 +45,12 @@ public final class Fronted {
         && array[from + 3] == '/';
   }
 
+  /** Whether a refusal's cause is the size of one key's rows, or of those of a whole read. */
+  public static boolean isTooLarge(String cause) {
+    return cause.equals(UNREADABLE + "the rows of the key are larger than 16 MiB")
+        || cause.equals(UNREADABLE + "the fronted keys of one read have more than 16 MiB of rows");
+  }
+
   /** The name under which the table of a key with the prefix is fronted. */
   public static String nameOf(Key key) {
     return key.toUtf8().split("/", 3)[1];

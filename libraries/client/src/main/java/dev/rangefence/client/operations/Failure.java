@@ -3,6 +3,7 @@ package dev.rangefence.client.operations;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.protocol.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ public record Failure(Reason reason, String detail) {
       return this;
     }
     String what = detail.replace(": " + Refusal.FORBIDDEN.description(), "");
-    return new Failure(reason, what + ": " + cause);
+    return new Failure(Fronted.isTooLarge(cause) ? Reason.TOO_LARGE : reason, what + ": " + cause);
   }
 
   public static @Nullable Failure ifTooManyKeys(int keys, int limit) {
