@@ -18,7 +18,7 @@ Giving the Java client a larger limit for keys was the other design. It would ha
 
 ## Cost
 
-- The gateway reads listed values 1,024 at a time, one part after another. Several `VALUES` clauses with more keys than that took one round trip before.
+- The gateway reads listed values 1,024 at a time, one part after another. Several `VALUES` clauses with more keys than that took one round trip before, and [do so again](listed-values-are-read-in-turn.md).
 - While a read starts again, its listed keys count twice, since the new run begins with the old one's keys.
 - Java snapshots that together pass `readMemoryBytes` now fail as `OVERLOADED`.
 

@@ -16,9 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 
 /**
  * Reads clauses side by side in one run of a snapshot, and follows each listing to its end. It then

@@ -335,7 +335,8 @@ public final class PendingWrite<T> extends Operation<T> {
         return false;
       }
       long storageNanos = Math.min((leftNanos - travelNanos) / 4, MAX_STORAGE_NANOS);
-      liveUntilNanos += Math.min(leftNanos - storageNanos, attemptNanos + (timed ? travelNanos : 0));
+      liveUntilNanos +=
+          Math.min(leftNanos - storageNanos, attemptNanos + (timed ? travelNanos : 0));
       context.closing.noteLiveUntil(liveUntilNanos);
       deadline = connection.serverClock().translate(liveUntilNanos, nowNanos);
       return deadline != null;
