@@ -199,7 +199,7 @@ public final class NodeHost implements Host, AutoCloseable {
         ProcessHandle.current().pid(),
         state(checksAreIn && problems.isEmpty()),
         some(Stream.concat(problems.stream(), lines(notes)).toList()),
-        some(controllers()),
+        some(network.controllers().and(controllers())),
         some(cacheServers.get()));
   }
 

@@ -52,6 +52,14 @@ class NodeHostTest {
     assertThat(failure()).hasRootCauseMessage("a bug");
   }
 
+  @Test
+  void itTellsOfTheControllersThatItHasLearnedOfSinceItsStart() {
+    List<Address> successors = List.of(Address.loopback(1));
+    host.network().controllers().replace(successors);
+
+    assertThat(host.about().controllers()).isEqualTo(successors);
+  }
+
   private Throwable failure() {
     assertThat(host.failure()).succeedsWithin(Duration.ofSeconds(30));
     return host.failure().join();
