@@ -16,4 +16,4 @@ The first form of the new outage test had 12 writes in flight. With the controll
 
 The manual said that only the writes of the first 250 ms wait. But a server counts that time from its own first commit that is not recorded. An idle one learns of the silence when its session ends. In simulation, its first write was still left unknown 1.5 s into the outage, and was refused from 2 s on. That key cannot be read until the controllers are back.
 
-`anIdleServerRefusesAWriteASecondAfterTheyFellSilent` shows it, and is expected to fail. The outage test now has 48 writes in flight, so that each server has one. A fix would need idle servers to hear from the controllers several times a second.
+`anIdleServerRefusesAWriteASecondAfterTheyFellSilent` shows it. The outage test now has 48 writes in flight, so that each server has one. [It is fixed since](an-idle-server-notices-silence-late.md).

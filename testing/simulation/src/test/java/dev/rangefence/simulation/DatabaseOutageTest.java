@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients of a cluster on a database see while the controllers are silent (H8). */
 class DatabaseOutageTest {
@@ -149,14 +148,26 @@ class DatabaseOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server's 250 ms begin with its own first commit, and not with the silence",
-      withExceptions = AssertionError.class)
   void anIdleServerRefusesAWriteASecondAfterTheyFellSilent() {
     pauseControllers();
     world.runFor(ofSeconds(1));
 
     assertThat(write(DOOR, REVOKED)).isInstanceOf(WriteOutcome.Refused.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130, 260, 390})
+  void andWithinHalfASecondWheneverThatIsAndItTakesWritesOnceTheyAreBack(int idleMillis) {
+    world.runFor(ofMillis(idleMillis));
+    pauseControllers();
+    world.runFor(ofMillis(400));
+
+    assertThat(write(DOOR, REVOKED)).isInstanceOf(WriteOutcome.Refused.class);
+    assertThat(read(DOOR)).isEqualTo(GRANTED);
+
+    cluster.controllers.forEach(name -> cluster.process(name).resume());
+    world.runFor(ofSeconds(5));
+    assertThat(write(DOOR, REVOKED)).isInstanceOf(WriteOutcome.Committed.class);
   }
 
   private void pauseControllers() {

@@ -31,6 +31,9 @@ final class HistoryFollower {
   /** A leader that reaches the database has ruled on a new instance long before so many looks. */
   private static final int LOOKS_BEFORE_A_COMPLAINT = 30;
 
+  /** Counted in ticks, so that this process's own pause is not blamed on the controllers. */
+  private static final int REPORTS_BEFORE_SILENCE = 3;
+
   private final RestorableStore store;
   private final Loop loop;
   private final LeaseKeeper keeper;
@@ -50,6 +53,7 @@ final class HistoryFollower {
   private volatile @Nullable HeldLease ruledUnder;
 
   private int looksWithoutAdmission;
+  private int unansweredReports;
   private boolean looking;
   private boolean closed;
 
@@ -85,6 +89,7 @@ final class HistoryFollower {
 
   void onRuled(Ruled next) {
     ruled = next;
+    unansweredReports = 0;
     recorder.onRuled(next.ruling());
     setGate();
     ruledUnder = keeper.lease();
@@ -102,6 +107,7 @@ final class HistoryFollower {
   }
 
   void onRecorded(LeaseMessage.Recorded answer) {
+    unansweredReports = 0;
     recorder.onRecorded(answer.mark());
   }
 
@@ -111,10 +117,24 @@ final class HistoryFollower {
 
   private void tick() {
     CommitMark mark = store.gate().mark();
-    reportNews();
+    if (ruled.ruling() instanceof Ruling.Open) {
+      soundOutLeader();
+    } else {
+      reportNews();
+    }
     if (!looking) {
       looking = true;
       store.look().thenAccept(sighting -> onSighting(sighting, mark));
+    }
+  }
+
+  /**
+   * The leader answers each report, so an idle server too learns of a silence before it commits.
+   */
+  private void soundOutLeader() {
+    report();
+    if (++unansweredReports > REPORTS_BEFORE_SILENCE) {
+      recorder.onSilence();
     }
   }
 
