@@ -24,3 +24,15 @@ Otherwise only an operator can choose. The leader's `/health` names both hosts, 
 **Tests.** In `PromotionsTest`: `norWhileItsSynchronousStandbyRestarts`, `norIfItRestartsTooAndTheRefusalNamesBoth`, `norForAHostWithoutWhichItHasCommitted` and `probesThatFailForALockShowNoStall`. `aStandbyWhichMayConfirmNoCommitIsNoReasonToStay` guards the other side.
 
 **Cost.** If either of two standbys may confirm, one is promoted, the other is away and the former primary runs on, writes wait. They go on once that primary is stopped, or the other standby follows one of the two.
+
+## A node that starts
+
+A review of the code found another way, and real processes showed it. The trial host was named first, and the controller restarted. The primary was sound throughout, but the next write was only on the trial host.
+
+**Cause.** A process starts with the first primary that it meets, and sought another only if that lacked commits.
+
+**Fix.** A look that finds another instance than the admitted one first asks each host for that. `PromotionsTest.norByANodeThatStartsAndMeetsThatHostFirst` shows it.
+
+**Cost.** A fail-over takes up to a second longer if the former host does not even refuse connections.
+
+If the primary is out of reach as well, the trial looks just like a fail-over, and is taken for one.

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Sighting;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -33,11 +34,19 @@ final class OtherPrimaries {
   /** A primary that the latest search passed over. */
   private record Rival(long timeline, String advice) {}
 
+  @FunctionalInterface
+  private interface Question {
+    boolean isWanted(int host, Connection toPrimary) throws SQLException;
+  }
+
   private final Map<Integer, Rival> rivals = new ConcurrentSkipListMap<>();
   private final Hosts hosts;
   private final Runnable reconnect;
   private final Executor threads = task -> Thread.ofVirtual().name("postgres-search").start(task);
   private CompletableFuture<?> searching = completedFuture(null);
+
+  /** The instance that was last left for its successor. */
+  private volatile long leftStalled;
 
   /**
    * @param reconnect called on any thread, once new connections lead to a better host
@@ -48,20 +57,29 @@ final class OtherPrimaries {
   }
 
   /**
-   * Yields within a second whether it has found one. A later find takes effect all the same.
-   *
    * @param stall if there is one, only the successor of that primary will do
    */
-  synchronized CompletableFuture<Boolean> turnToOneWith(
-      CommitMark mark, ClusterId id, @Nullable Stall stall) {
+  CompletableFuture<Boolean> turnToOneWith(CommitMark mark, ClusterId id, @Nullable Stall stall) {
+    return turnToOneThat((host, connection) -> willDo(host, connection, mark, id, stall));
+  }
+
+  /** A host that was promoted for a trial may lack nothing, and be the first that a login meets. */
+  CompletableFuture<Boolean> turnToAdmitted(Gate gate, ClusterId id) {
+    return turnToOneThat((_, connection) ->
+        History.lookOnce(connection, id) instanceof Sighting.Instance found
+            && found.id() != leftStalled
+            && gate.mayShow(found.id(), CommitMark.NONE));
+  }
+
+  /** Yields within a second whether it has found one. A later find takes effect all the same. */
+  private synchronized CompletableFuture<Boolean> turnToOneThat(Question question) {
     if (hosts.count() == 1 || !searching.isDone()) {
       return completedFuture(false);
     }
     CompletableFuture<Boolean> found = new CompletableFuture<>();
     CompletableFuture<?>[] questions =
         IntStream.range(0, hosts.count())
-            .mapToObj(host ->
-                CompletableFuture.runAsync(() -> ask(host, mark, id, stall, found), threads))
+            .mapToObj(host -> CompletableFuture.runAsync(() -> ask(host, question, found), threads))
             .toArray(CompletableFuture<?>[]::new);
     searching =
         CompletableFuture.allOf(questions)
@@ -85,34 +103,40 @@ final class OtherPrimaries {
         });
   }
 
-  private void ask(
-      int host,
-      CommitMark mark,
-      ClusterId id,
-      @Nullable Stall stall,
-      CompletableFuture<Boolean> found) {
+  private void ask(int host, Question question, CompletableFuture<Boolean> found) {
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
-      Sighting seen = History.compare(connection, History.lookOnce(connection, id), mark);
-      long timeline = History.timeline(connection);
-      if (seen.inLifeOf(mark).objection(mark) != null) {
-        rivals.put(host, new Rival(timeline, LACKING));
-      } else if (stall != null && Standing.of(connection).lacksStandbys()) {
-        // No search would lead back, should the former primary get a standby first.
-        rivals.put(host, new Rival(timeline, WAITING));
-      } else if (stall != null && !stall.isDueTo(connection, hosts.count() - 1)) {
-        rivals.put(host, new Rival(timeline, ON_TRIAL));
-      } else {
-        rivals.remove(host);
-        if (stall == null || timeline > stall.timeline()) {
-          hosts.startWith(host);
-          reconnect.run();
-          found.complete(true);
-        }
+      if (question.isWanted(host, connection)) {
+        hosts.startWith(host);
+        reconnect.run();
+        found.complete(true);
       }
     } catch (SQLException downOrAStandby) {
       rivals.remove(host);
     }
+  }
+
+  private boolean willDo(
+      int host, Connection connection, CommitMark mark, ClusterId id, @Nullable Stall stall)
+      throws SQLException {
+    Sighting seen = History.compare(connection, History.lookOnce(connection, id), mark);
+    long timeline = History.timeline(connection);
+    if (seen.inLifeOf(mark).objection(mark) != null) {
+      rivals.put(host, new Rival(timeline, LACKING));
+    } else if (stall == null || timeline <= stall.timeline()) {
+      rivals.remove(host);
+      return stall == null;
+    } else if (Standing.of(connection).lacksStandbys()) {
+      // No search would lead back, should the former primary get a standby first.
+      rivals.put(host, new Rival(timeline, WAITING));
+    } else if (stall.isDueTo(connection, hosts.count() - 1)) {
+      rivals.remove(host);
+      leftStalled = stall.instance();
+      return true;
+    } else {
+      rivals.put(host, new Rival(timeline, ON_TRIAL));
+    }
+    return false;
   }
 
   /** Sentences to append, on each primary of a later timeline that a search has passed over. */

@@ -257,11 +257,19 @@ public final class PostgresStorage implements ExternalStorage {
     return compare(seen, wanted)
         .thenCompose(shared ->
             shared.inLifeOf(wanted).objection(wanted) == null
-                ? turnIfStalled(seen, wanted, id)
+                ? turnIfUnadmittedOrStalled(seen, wanted, id)
                 : others.turnToOneWith(wanted, id, null));
   }
 
-  private CompletableFuture<Boolean> turnIfStalled(Sighting seen, CommitMark wanted, ClusterId id) {
+  private CompletableFuture<Boolean> turnIfUnadmittedOrStalled(
+      Sighting seen, CommitMark wanted, ClusterId id) {
+    Gate gate = lanes().gate;
+    if (seen instanceof Sighting.Instance met
+        && gate.ruling() instanceof Ruling.Open open
+        && open.instance() != met.id()
+        && open.instance() != Sighting.Instance.NONE.id()) {
+      return others.turnToAdmitted(gate, id);
+    }
     return lanes()
         .commits
         .stall()

@@ -253,6 +253,19 @@ class PromotionsTest {
   }
 
   @Test
+  void norByANodeThatStartsAndMeetsThatHostFirst() {
+    Instance inUse = node.instance();
+    promoteOnceCaughtUp();
+
+    try (Node restarted = new Node(standbyFirst())) {
+      restarted.store.gate().follow(new Ruling.Open(inUse.id(), inUse.mark()));
+
+      assertThat(restarted.instance().id()).isEqualTo(inUse.id());
+      assertThat(restarted.read("door")).isEqualTo("granted");
+    }
+  }
+
+  @Test
   void norIfItRestartsTooAndTheRefusalNamesBoth() throws IOException {
     another = follow("another");
     awaitTheStandby();
