@@ -2,4 +2,4 @@
 
 Status: open. Test: `aDumpNeedsNoClusterAfterAnEarlyPromotion` in `CrashesTest`, which is expected to fail.
 
-An independent test found it on PostgreSQL 15. [Such a promotion](a-promotion-breaks-the-fronting-sequences.md) leaves zeroes in our unlogged sequences, and only the relay and `front resume` mend them. We have tried no fix.
+An independent test found it on PostgreSQL 15. [Such a promotion](a-promotion-breaks-the-fronting-sequences.md) leaves zeroes in our unlogged sequences, and only the relay and `front resume` mend them. That entry shows why only logged sequences would help, and what they would cost.

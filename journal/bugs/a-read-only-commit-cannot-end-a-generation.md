@@ -17,4 +17,4 @@ Such a transaction can stop leases with a lock. But it must also leave a trace, 
 Each lease compares that file with the one that the generation was opened on.
 The costs: `REINDEX DATABASE`, or a `VACUUM FULL` of the whole database, now empties the cache once. Such commits take turns, and wait for any transaction that has read the index's table.
 From PostgreSQL 17 on, event triggers see the `REINDEX`, and one that writes fails each such commit while the cluster is down. An independent test showed that with a user's trigger that logs DDL, and with our own, which suspends at `REPEATABLE READ` after a `GRANT` was rolled back.
-That is open: `aReadOnlyCommitOutlivesAnEventTriggerThatWrites` is expected to fail.
+Ours now ignores `REINDEX`. If a user's fails it, the commit uses `CLUSTER`, which no event trigger sees. It then waits for any dump that is running: `itThenWaitsForNoDump` is expected to fail.

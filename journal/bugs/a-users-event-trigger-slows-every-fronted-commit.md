@@ -1,6 +1,6 @@
 # A user's event trigger slowed every fronted commit
 
-Status: fixed, except for a freeze beside a trigger that is enabled always. Tests: `UsersEventTriggersTest`.
+Status: fixed. Tests: `UsersEventTriggersTest`.
 
 An independent test added an ordinary trigger that audits DDL. Each commit then took up to 2.5 s.
 The relay seals the state and then runs DDL, under our search path, where the trigger did not find its table. The rollback left the sequence open, so writers sat out one closing after another.
@@ -11,4 +11,11 @@ We did not move the DDL before the seal, since our own event trigger would then 
 A trigger that refused all DDL still kept tables out of memory. We found no record that can replace the function's text: a restore sets a sequence back, a snapshot hides a row, and any reader can block a relation's new file.
 So if the relay's DDL is refused, the guard runs it with `session_replication_role = replica`. It runs that one statement, whose body is a comment. A trigger on a view starts it, since a restore can lose a grant.
 
-The guard declines while any trigger of the user's would fire all the same, since that would run as a superuser in the fronting role's session. `norDoesOneThatIsEnabledAlways` is expected to fail.
+The guard first declined while any trigger of the user's would fire all the same, since that would run as a superuser. It now disables those around the statement, within its transaction. An `ALTER EVENT TRIGGER` in those milliseconds may fail.
+
+## A trigger that writes a fronted table
+
+Another independent test counted DDL in a fronted table. The relay's commit then waited for the relay, gave up, and closed what it had opened, for ever. Every commit took 9 s.
+
+The guard now keeps the record whenever it can, so no trigger of the user's sees an opening. Where it lacks the rights, the relay takes the intent on all keys before it opens, and so has nothing to drop.
+We looked again for a record without DDL. A writer would have to seal the closed state, which changes its `lastval()`.

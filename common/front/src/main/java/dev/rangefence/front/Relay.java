@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import javax.sql.DataSource;
 
 /**
- * A thread that takes the relay's seat whenever that is free, runs {@link Rounds}, and opens
+ * A thread that takes the relay's {@link Seat} whenever it may, runs {@link Rounds}, and opens
  * generations (F8). It gives the seat up when its server stops being a working member.
  */
 final class Relay implements AutoCloseable {
@@ -59,14 +59,13 @@ final class Relay implements AutoCloseable {
 
   private void sit() throws SQLException, InterruptedException {
     ClusterId cluster = owners.cluster();
+    Seat seat = new Seat(session, owners);
     while (cluster != null && cluster.equals(owners.cluster())) {
       // The database frees the seat of a process that is paused or cut off.
       session.run("set idle_session_timeout = '1500ms'");
       if (Schemas.isOutdated(session)) {
         session.run(CLOSE_OUTDATED);
-      } else if (session
-          .text("select 1 where rangefence_front.sit(?)", owners.name())
-          .isPresent()) {
+      } else if (seat.take()) {
         LOG.log(Level.INFO, "this server is now the relay for the fronted tables");
         lastFailure = "";
         relay(cluster, new Rounds(session, owners, cluster));

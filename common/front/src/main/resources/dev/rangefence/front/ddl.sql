@@ -130,6 +130,7 @@ set quote_all_identifiers = off set enable_seqscan = off set plan_cache_mode = f
 declare
   relations oid[];
 begin
+  if tg_tag = 'REINDEX' then return; end if; -- It changes no shape, and trip() could not suspend.
   if to_regnamespace('rangefence_front') is null and starts_with(tg_tag, 'DROP') then
     -- The state is gone, so no lease is given. "front remove" has outwaited the others already.
     if current_setting('rangefence_front.suspended', true) is distinct from 'on' then

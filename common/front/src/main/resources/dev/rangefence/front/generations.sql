@@ -47,6 +47,9 @@ create function closed() returns bigint language sql volatile
 --
 -- The state counts the naps, so those of a caller that is cancelled are not lost. It sends no message,
 -- so no client can stall it under the lock. A default would make 0.4.0's calls ambiguous after a restore.
+--
+-- Sessions that see different grants on the database differ on place(), and start each other's closings anew.
+-- So a transaction notes the opening that it has outwaited. No database is renamed while it has a session.
 create function close_generation(spare_open boolean) returns boolean
 language plpgsql set lock_timeout = 0 set exit_on_error = off set client_min_messages = error as $$
 declare
@@ -63,7 +66,8 @@ begin
       first_opening := coalesce(first_opening, opening());
       closed := closed();
       found_state := state();
-      if found_state = closed or opening() <> first_opening then
+      if found_state = closed or opening() <> first_opening
+          or found_state <= 0 and current_setting('rangefence_front.outwaited', true) = concat(instance(), first_opening) then
         seen := closed;
       elsif found_state <= 0 or nap > 0 or not spare_open then
         seen := case
@@ -81,6 +85,7 @@ begin
       exit when seen = closed;
     end;
   end loop;
+  perform set_config('rangefence_front.outwaited', concat(instance(), first_opening), true);
   return true;
 end $$;
 

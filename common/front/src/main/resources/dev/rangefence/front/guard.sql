@@ -26,38 +26,74 @@ exception when others then
 end $$;
 
 -- The record changes nobody's schema, so it runs as replication does, where ordinary event triggers do not fire.
+-- The others would run with this function's rights, so they are off for that statement, which no other session sees.
 -- Unlike a cast, concat() runs no function that the view's owner wrote.
 create function record_opening() returns trigger language plpgsql security definer set search_path from current as $$
 declare
+  opening jsonb := concat(new.opening)::jsonb;
   was text := current_setting('session_replication_role');
+  eager pg_event_trigger[] := array(select t from pg_event_trigger t
+    where evtenabled in ('A', 'R') and not starts_with(evtname, 'rangefence_'));
+  one pg_event_trigger;
 begin
-  -- An event trigger that fired all the same would run with this function's rights.
-  if tg_relid <> 'rangefence_front.next_opening'::regclass or current_setting('transaction_isolation') <> 'read committed'
-      or exists (select from pg_event_trigger where evtenabled in ('A', 'R') and not starts_with(evtname, 'rangefence_')) then
+  if tg_relid <> 'rangefence_front.next_opening'::regclass
+      or current_setting('transaction_isolation') <> 'read committed' then
     raise insufficient_privilege;
   end if;
   set local session_replication_role = replica;
-  execute ddl_to_record(concat(new.opening)::jsonb);
+  foreach one in array eager loop execute format('alter event trigger %I disable', one.evtname); end loop;
+  execute ddl_to_record(opening);
+  foreach one in array eager loop
+    execute format('alter event trigger %I enable %s', one.evtname,
+      case one.evtenabled when 'A' then 'always' else 'replica' end);
+  end loop;
   perform set_config('session_replication_role', was, true);
   return new;
 end $$;
 create trigger record instead of insert on rangefence_front.next_opening for each row execute function record_opening();
 
--- The guard's owner can run code in any session that runs DDL, and must keep its rights. So a superuser
--- hands the guard to the one that initdb made, which cannot be demoted.
-create function hand_over() returns boolean language plpgsql set search_path from current as $$
+-- The guard's owner can run code in any session that runs DDL, and must keep its rights. So before there are
+-- event triggers, a superuser hands the guard to the one that initdb made, which cannot be demoted.
+--
+-- A restore also loads our functions into a schema that a lesser role has made, where they could call that role's
+-- in place of built-in ones. None is left there that would run as a superuser, so no trigger gets one either.
+-- For the same reason, this calls nothing of ours.
+create function hand_over() returns boolean language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
-  object text;
+  ours pg_namespace;
+  step text;
 begin
-  if (select rolsuper from pg_roles where rolname = current_user)
-      and (select nspowner <> 10 from pg_namespace where nspname = 'rangefence_guard') then
-    for object in select 'schema rangefence_guard' union all
-        select o.type || ' ' || o.identity from pg_depend, pg_identify_object(classid, objid, 0) o
-          where refclassid = 'pg_namespace'::regclass and refobjid = to_regnamespace('rangefence_guard')
-            and o.type <> 'materialized view' loop
-      execute format('alter %s owner to %I', object, pg_get_userbyid(10));
-    end loop;
+  if not (select rolsuper from pg_roles where rolname = current_user)
+      or exists (select from pg_event_trigger where starts_with(evtname, 'rangefence_')) then
+    return true;
   end if;
+  for ours in select * from pg_namespace where nspname in ('rangefence_front', 'rangefence_guard') loop
+    if exists (select from pg_shdepend o join pg_roles r on r.oid = o.refobjid join pg_database d on d.oid = o.dbid
+        where o.deptype = 'o' and not rolsuper and datname = current_database()
+          and ((o.classid, o.objid) = ('pg_namespace'::regclass, ours.oid) or (o.classid, o.objid) in
+            (select classid, objid from pg_depend where refclassid = 'pg_namespace'::regclass and refobjid = ours.oid))) then
+      for step in select format('drop routine if exists %s cascade', p.oid::regprocedure)
+          from pg_proc p join pg_roles r on r.oid = proowner
+          where pronamespace = ours.oid and (prosecdef and rolsuper or prorettype = 'event_trigger'::regtype) loop
+        raise warning 'a lesser role owns the schema % or something in it, so: %', ours.nspname, step
+          using hint = 'Run "rangefence front setup" again.';
+        execute step;
+      end loop;
+    elsif ours.nspname = 'rangefence_guard' and ours.nspowner <> 10 then
+      for step in select 'schema rangefence_guard' union all
+          select o.type || ' ' || o.identity from pg_depend, pg_identify_object(classid, objid, 0) o
+            where refclassid = 'pg_namespace'::regclass and refobjid = ours.oid and o.type <> 'materialized view' loop
+        execute format('alter %s owner to %I', step, pg_get_userbyid(10));
+      end loop;
+    end if;
+    -- Default privileges may have granted this.
+    for step in select case grantee when 0 then 'public' else grantee::regrole::text end from aclexplode(ours.nspacl)
+        where privilege_type = 'CREATE' and grantee not in (ours.nspowner, 10) loop
+      execute format('revoke create on schema %I from %s cascade', ours.nspname, step);
+    end loop;
+  end loop;
+  -- A restore that makes each object as its owner needs this for the trigger above, long before it grants anything.
+  grant usage on schema rangefence_guard to public;
   return true;
 end $$;
 

@@ -1,6 +1,6 @@
 -- The relay's side (F3, F4, F8), on a direct connection. Its locks end with its session.
 
--- Only for operators to read.
+-- For operators, and for servers that might do better. No answer rests on it.
 create unlogged table relay(pid int not null, server text not null, trouble text);
 
 create view advisory_locks as
@@ -64,21 +64,16 @@ begin
 exception when sqlstate 'RF999' or lock_not_available then null;
 end $$;
 
--- The user's own event triggers see this DDL, and may count on the usual search path. If they freeze the
--- schema, the guard keeps the record.
+-- If the guard lacks the rights to keep the record, the user's own event triggers see this DDL. They may count on
+-- the usual search path.
 create function record_opening(opening jsonb) returns void language plpgsql set search_path from current as $$
 declare
   ddl text := ddl_to_record(opening);
 begin
+  insert into next_opening values (opening);
+exception when others then
   set local search_path to default;
   execute ddl;
-exception when others then
-  begin
-    insert into rangefence_front.next_opening values (opening);
-    return;
-  exception when insufficient_privilege then null; -- The first error says more.
-  end;
-  raise;
 end $$;
 
 -- The state's lock is held until the commit, so whoever has it next finds the state with its record.
@@ -95,6 +90,9 @@ begin
   closed := closed();
   if state() <> closed then return; end if;
   set local synchronous_commit = local; -- No lease is given on an opening that a crash could undo.
+  -- An event trigger may write a fronted table, and the relay cannot answer itself. Under this intent, it need not.
+  lock table all_keys in row exclusive mode;
+  perform set_config('rangefence_front.waited', '-1', true);
   begin
     delete from opened_here;
     insert into opened_here values (seal('state', 1 + random_bits()), cluster, found_shape,
@@ -116,9 +114,9 @@ begin
   perform own_round();
   if why_not is null then perform setval('heartbeat', extract(epoch from clock_timestamp())::bigint); end if;
   if secret() is null then perform draw_secret(); end if;
+  update relay set trouble = why_not where trouble is distinct from why_not;
   if is_open_for(cluster) then return; end if;
   perform close_generation(spare_open => false);
-  update relay set trouble = why_not where trouble is distinct from why_not;
   if why_not is null and secret() is not null and guard_problem() is null then
     perform open_generation(cluster);
   end if;

@@ -10,6 +10,8 @@ declare
   tables text;
   changes_hands boolean;
   dumpers text;
+  spares json[];
+  spare record;
   keeper name;
   event text;
   found_format int;
@@ -68,33 +70,53 @@ select string_agg(grantee::regrole::text, ', ') into dumpers
   from (select grantee from dumped, aclexplode(relacl) where privilege_type = 'SELECT' and grantee not in (0, relowner)
     group by grantee having count(distinct oid) = (select count(*) from dumped)) granted;
 
+-- The second triggers of partitions that were restored alone. A restore with --clean drops each by its name.
+spares := array(select json_build_array(tgrelid, tgname) from pg_trigger where tgname ~ '^rangefence_[0-9]+_');
+
 -- Each parent first, as queries do: the order of DROP deadlocks with them. And it lets go well within the
 -- usual deadlock_timeout, so that no writer of two tables, and no DDL, is chosen to fail.
 select string_agg(c.oid::regclass::text, ', ' order by d ->> 'name') into tables
   from unnest(definitions) d join pg_class c on c.relkind in ('r', 'p')
     and c.oid = to_regclass(format('%%I.%%I', d ->> 'schema_name', d ->> 'table_name'));
+-- A user's event trigger may write a fronted table between the drops. It must queue nothing, and adopt() covers it.
+perform set_config('rangefence_front.list', ',', true);
 for attempt in 1 .. 25 loop
   begin
     set local lock_timeout = '200ms';
+    -- Reads take this before their tables.
+    if has_old_table then lock table rangefence_guard.fronted; end if;
+    if found_format = 2 then drop view if exists rangefence_front.fronted cascade; end if;
     if tables is not null then execute 'lock table ' || tables; end if;
     -- The event triggers take these before they use any other object of ours.
     if to_regclass('rangefence_front.open_ddl') is not null then lock table rangefence_front.open_ddl; end if;
-    if has_old_table then lock table rangefence_guard.fronted; end if;
     if found_format = 1 then perform pg_advisory_xact_lock(1380339200, 2); end if;
-    set local lock_timeout = '400ms'; -- The relay holds its locks while it sleeps.
+    -- Cache servers take one of these first. One that still has an object, and waits for a table, gives way in 500 ms.
+    set local lock_timeout = '600ms';
+    if found_format = 2 then
+      drop view if exists rangefence_front.seat_lock, rangefence_front.lease_lock, rangefence_front.all_keys cascade;
+      drop sequence if exists rangefence_front.next_round cascade;
+    end if;
     drop schema if exists rangefence_front, rangefence_guard cascade;
     exit;
   exception when lock_not_available then
     if attempt = 25 then raise; end if;
+    perform pg_sleep(0.05); -- Whoever has waited gets through.
   end;
 end loop;
 set local lock_timeout = '5s';
+perform set_config('rangefence_front.list', '', true);
 
 execute format('create schema rangefence_front authorization %%I', fronting);
 perform set_config('role', fronting, true);
 execute $schema$
 %s$schema$;
 perform rangefence_front.adopt(definitions, changes_hands);
+for spare in select s ->> 1 as name, tgrelid::regclass as part, tgfoid::regprocedure as called
+    from unnest(spares) s join pg_trigger on tgrelid = (s ->> 0)::oid join pg_proc p on p.oid = tgfoid
+    where tgname = regexp_replace(s ->> 1, '[0-9]+', 'truncate') and pronamespace = to_regnamespace('rangefence_front') loop
+  execute format('create or replace trigger %%1$I before truncate on %%2$s execute function %%3$s;
+    alter table only %%2$s enable always trigger %%1$I', spare.name, spare.part, spare.called);
+end loop;
 if dumpers is not null then
   execute format('grant usage on schema rangefence_front to %%1$s;
     grant select on all tables in schema rangefence_front to %%1$s;

@@ -36,7 +36,12 @@ end $$;
 create function trip() returns void language plpgsql as $$
 begin
   lock table lease_lock in share update exclusive mode;
-  reindex index tripwire;
+  begin
+    reindex index tripwire;
+  exception when others then
+    -- An event trigger has refused that, or has tried to write. None sees this, but it waits for any dump.
+    cluster no_rows using tripwire;
+  end;
   for nap in 1 .. naps() loop
     exit when leases_have_lapsed();
     perform nap();

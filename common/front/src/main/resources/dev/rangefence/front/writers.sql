@@ -17,8 +17,22 @@ end $$;
 create function tally(name text) returns float8 language sql volatile
   return coalesce(nullif(current_setting('rangefence_front.' || name, true), '')::float8, 0);
 
+-- Whether this is a security-restricted operation, such as the refresh of a materialized view, or a row that a
+-- subscription applies as another role. PostgreSQL keeps its writes, but takes back its settings and lets it
+-- defer no trigger. Only a refusal tells it.
+create function is_restricted() returns boolean language plpgsql as $$
+declare
+  trial refcursor := 'rangefence_trial';
+begin
+  open trial for select;
+  execute 'close rangefence_trial';
+  return false;
+exception when insufficient_privilege then
+  return true;
+end $$;
+
 -- A list has keys in hex between commas. The one that is not yet full is in a setting, which a rollback
--- to a savepoint takes back. A row with no list stands for it.
+-- to a savepoint takes back. A row with no list stands for it. No restricted operation may change it.
 create function note(key bytea) returns void language plpgsql as $$
 declare
   item text := encode(key, 'hex');
@@ -28,6 +42,14 @@ declare
 begin
   -- No longer key can be read.
   if key is null or length(key) > 508 or strpos(list, ',' || item || ',') > 0 then return; end if;
+  if is_restricted() then
+    if tally('intents') <= 32 then -- The count may have been taken back.
+      done := set_config('rangefence_front.intents', count(*)::text, true) from pg_locks
+        where pid = pg_backend_pid() and locktype = 'advisory' and mode = 'ShareLock';
+    end if;
+    done := have_dropped(',' || item || ',');
+    return;
+  end if;
   -- The table of locks has room for 64 a connection, so only a bulk job posts more than 24 at once.
   if octet_length(list) > 1
       and octet_length(list) + octet_length(item) > (case when noted > 1000 then 1100 else 260 end) then
@@ -39,18 +61,8 @@ begin
   if list = '' then
     -- After SET CONSTRAINTS ALL IMMEDIATE, each row would otherwise wait for a round of its own.
     if noted > 1 then set constraints rangefence_front.flush deferred; end if;
-    done := case current_setting('session_replication_role')
-      when 'replica' then enqueue_replicated() else enqueue(null) end;
+    done := enqueue(null);
   end if;
-end $$;
-
--- A subscription that acts as another role than its owner may defer nothing. Each key then takes a round.
-create function enqueue_replicated() returns void language plpgsql as $$
-begin
-  perform enqueue(null);
-exception when insufficient_privilege then
-  set constraints rangefence_front.flush immediate;
-  perform enqueue(null);
 end $$;
 
 -- For TRUNCATE, or a row whose key could not be worked out. That ends the generation, unless it leaves the table out.
@@ -86,24 +98,19 @@ begin
   return not has_each;
 end $$;
 
-create function flush() returns trigger language plpgsql security definer
-set search_path from current set lock_timeout = 0 set exit_on_error = off as $$
+-- No cache has these keys from its return until the commit. An empty list stands for keys that are lost.
+create function have_dropped(list text) returns void language plpgsql as $$
 declare
   -- The seconds that this transaction has spent in tell(). It is -1 once a generation has closed under its
   -- intent on all keys: nothing has been kept since, so nothing is left to drop.
   waited float8 := tally('waited');
   since timestamptz := clock_timestamp();
-  list text;
   has_all boolean;
   done text;
 begin
-  if tg_relid <> 'rangefence_front.last_word'::regclass then raise insufficient_privilege; end if;
   -- A crash could otherwise take back a value that is in memory (F5).
   if current_setting('synchronous_commit') = 'off' then set local synchronous_commit = local; end if;
-  list := coalesce(new.list, current_setting('rangefence_front.list', true), '');
-  if new.list is null then done := set_config('rangefence_front.list', '', true); end if;
   if list = '' then
-    -- RESET ALL has taken the keys.
     lock table all_keys in row exclusive mode;
     perform outwait_leases(spare_open => false);
   elsif waited >= 0 then
@@ -112,6 +119,22 @@ begin
       when tell(list, waited) then waited + greatest(0, extract(epoch from clock_timestamp() - since))
       when has_all then -1 else 0 end::text, true);
   end if;
+end $$;
+
+create function flush() returns trigger language plpgsql security definer
+set search_path from current set lock_timeout = 0 set exit_on_error = off as $$
+declare
+  list text;
+  done text;
+begin
+  if tg_relid <> 'rangefence_front.last_word'::regclass then raise insufficient_privilege; end if;
+  list := new.list;
+  -- RESET ALL loses the keys. So does a restricted operation that fires this: the list comes back with no row.
+  if list is null and not is_restricted() then
+    list := current_setting('rangefence_front.list', true);
+    done := set_config('rangefence_front.list', '', true);
+  end if;
+  done := have_dropped(coalesce(list, ''));
   return null;
 end $$;
 create constraint trigger flush after insert on last_word deferrable initially deferred

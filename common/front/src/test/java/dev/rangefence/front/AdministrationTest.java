@@ -8,6 +8,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The application's commits go through, whatever it and its administrators ordinarily do. */
@@ -47,6 +49,26 @@ final class AdministrationTest extends Stage {
     owner.run(REVOKE + "; commit");
     setup.join();
     assertThat(read("acl/1")).contains("none");
+  }
+
+  /** The server has one of our objects, and comes to wait for a lock that setup has. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "select from fronted | lock public.grants in access share mode",
+        "select own_round() | select relay_pid(), state(), is_open_for(1)",
+        "lock seat_lock in share update exclusive mode | select relay_pid(), state()"
+      })
+  void setupNeedsNoSecondTryBesideACacheServer(String first, String then) throws Exception {
+    relay.run("begin; set local search_path = rangefence_front; " + first);
+    CompletableFuture<Void> setup =
+        begin(login("rangefence"), Schemas.guardFor("owner").replaceAll("'\\d00ms'", "0"));
+    await("exists (select from pg_locks where not granted)");
+    CompletableFuture<Void> server = begin(relay, then + "; commit");
+    setup.join();
+    server.join();
+    assertThat(read("acl/1")).contains("alice");
   }
 
   @Test

@@ -334,6 +334,49 @@ final class DdlTest extends Stage {
         .contains("t");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, read committed", "false, repeatable read"})
+  void aTransactionWaitsOnceThoughTheRelaySeesOtherGrantsOnTheDatabase(
+      boolean itsOwn, String isolation) throws Exception {
+    owner.run("begin isolation level " + isolation + "; select 1");
+    (itsOwn ? owner : superuser).run("grant connect on database " + databaseName + " to writer");
+    owner.run("truncate grants");
+    reopen();
+    assertThat(waitsForAClosing("truncate grants; insert into grants values (3); commit"))
+        .isFalse();
+  }
+
+  @Test
+  void itWaitsAgainIfAGenerationHasOpenedSince() throws Exception {
+    owner.run("begin; savepoint s; truncate grants; rollback to s");
+    reopen();
+    assertThat(standing().generation()).isNotZero();
+    assertThat(waitsForAClosing("truncate grants; commit")).isTrue();
+  }
+
+  @Test
+  void soDoesAWriterThatFindsALaterGenerationClosing() throws Exception {
+    String startClosing = "select setval('rangefence_front.state', 0)";
+    relay.run(startClosing);
+    owner.run("begin; " + REVOKE + "; set constraints all immediate");
+    reopen();
+    assertThat(standing().generation()).isNotZero();
+    relay.run(startClosing);
+    assertThat(waitsForAClosing("delete from grants; commit")).isTrue();
+  }
+
+  private boolean waitsForAClosing(String sql) throws SQLException {
+    holdClosings();
+    CompletableFuture<Void> done = begin(owner, sql);
+    while (!done.isDone() && superuser.text("select 1 from pg_locks where not granted").isEmpty()) {
+      superuser.run("select pg_sleep(0.005)");
+    }
+    boolean waits = !done.isDone();
+    releaseClosings();
+    done.join();
+    return waits;
+  }
+
   @Test
   void aPartitionCostsTheSameHoweverManyThereAre() throws Exception {
     frontPartitions();

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that a dump restores makes an old entry a hit, or lets a commit pass unseen (F12). */
 final class RestoresTest extends Stage {
@@ -198,7 +197,6 @@ final class RestoresTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("that partition has a second trigger, which setup does not make again")
   void alsoThoseOfAPartitionThatWasOnceRestoredAlone() throws Exception {
     frontPartitions();
     load(dump("--clean", "-t", "part_2"));
@@ -234,7 +232,6 @@ final class RestoresTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("the fronting role may not put the guard's function on its view")
   void aDumpThatSetsTheSessionAuthorizationLoads() throws Exception {
     String file = dump("--use-set-session-authorization");
     startAfresh();

@@ -17,6 +17,8 @@ final class UnansweredWritersTest extends Stage {
       "begin; " + REVOKE + "; set transaction read only; commit";
   private static final String KEYS_LOST =
       "begin; " + REVOKE + "; reset all; set transaction read only; commit";
+  private static final String AS_A_DUMP =
+      "begin; lock rangefence_front.no_rows in access share mode";
 
   private long generation;
 
@@ -76,8 +78,31 @@ final class UnansweredWritersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("from PostgreSQL 17 on, its REINDEX fires event triggers")
   void aReadOnlyCommitOutlivesAnEventTriggerThatWrites() throws Exception {
+    logAllDdl();
+    owner.run(READ_ONLY);
+    assertThat(read("acl/1")).contains("none");
+    assertThatTheGenerationHasEnded();
+  }
+
+  @Test
+  @ExpectedToFail("it then needs CLUSTER, which waits for the dump's lock")
+  void itThenWaitsForNoDump() throws Exception {
+    logAllDdl();
+    superuser.run(AS_A_DUMP);
+    assertThat(commitOrWait(READ_ONLY)).isCompleted();
+  }
+
+  @Test
+  void ourOwnEventTriggerLetsAReadOnlyCommitPassUnderAnySnapshot() throws Exception {
+    owner.run("begin; grant select on grants to public; rollback");
+    superuser.run(AS_A_DUMP);
+    assertThat(commitOrWait(READ_ONLY.replace("begin", "begin isolation level repeatable read")))
+        .isCompleted();
+    assertThatTheGenerationHasEnded();
+  }
+
+  private void logAllDdl() throws SQLException {
     assumeThat(owner.text("select current_setting('event_triggers', true)")).isPresent();
     owner.run("create table ddl_log(tag text)");
     superuser.run(
@@ -86,8 +111,6 @@ final class UnansweredWritersTest extends Stage {
           as $$ begin insert into public.ddl_log values (tg_tag); end $$;
         create event trigger audit on ddl_command_end execute function audit()
         """);
-    owner.run(READ_ONLY);
-    assertThat(read("acl/1")).contains("none");
   }
 
   @Test

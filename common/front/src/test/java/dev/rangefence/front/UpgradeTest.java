@@ -21,16 +21,36 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class UpgradeTest extends Stage {
   @BeforeEach
   void restoreTheOldDatabase() throws Exception {
-    String file = databaseName + "-old.sql";
+    restoreDumpOf("0.4.0");
+    relay = login("owner");
+    relay.run("select rangefence_front.sit(77, 'old'), rangefence_front.tend(null)");
+    assertThat(owner.text("select generation <> 0 from rangefence_front.lease(77)")).contains("t");
+  }
+
+  private void restoreDumpOf(String release) throws Exception {
+    String file = databaseName + release + ".sql";
     try (InputStream dump =
-        new GZIPInputStream(UpgradeTest.class.getResourceAsStream("fronted-by-0.4.0.sql.gz"))) {
+        new GZIPInputStream(
+            UpgradeTest.class.getResourceAsStream("fronted-by-" + release + ".sql.gz"))) {
       Files.copy(dump, folder.resolve("primary").resolve(file));
     }
     startAfresh();
     load(file);
-    relay = login("owner");
-    relay.run("select rangefence_front.sit(77, 'old'), rangefence_front.tend(null)");
-    assertThat(owner.text("select generation <> 0 from rangefence_front.lease(77)")).contains("t");
+  }
+
+  /** Commit 298e35fa made these schemas. They have today's format, with older routines. */
+  @Test
+  void whatAnEarlierBuildHasSetUpServesBeforeAndAfterSetup() throws Exception {
+    restoreDumpOf("early-0.4.1");
+    keep(new Relay(Primary.at(url("owner"), false), this));
+    for (String step : List.of("select 1", Schemas.guardFor("owner"))) {
+      superuser.run(step);
+      await("exists (select from rangefence_front.sealed_opening)");
+      long generation = standing().generation();
+      owner.run(REVOKE);
+      assertThat(standing().generation()).isNotZero().isEqualTo(generation);
+      assertThat(standing().kept()).containsExactly("acl");
+    }
   }
 
   @Test
@@ -89,6 +109,17 @@ final class UpgradeTest extends Stage {
       assertThatThrownBy(() -> owner.run(attempt), "%s", attempt)
           .hasMessageContaining("canceling statement");
     }
+  }
+
+  @Test
+  void setupNeedsNoSecondTryBesideARead() throws Exception {
+    owner.run("begin; select from rangefence_guard.fronted");
+    CompletableFuture<Void> setup =
+        begin(login("rangefence"), Schemas.guardFor("owner").replaceAll("'\\d00ms'", "0"));
+    await("exists (select from pg_locks where not granted)");
+    owner.run("select rangefence_front.lock_tables('{acl/1}'); commit");
+    setup.join();
+    assertThat(read("acl/1")).contains("alice");
   }
 
   @Test

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The relay opens a generation with DDL, for which the user's own event triggers run. */
+/** The relay opens a generation with DDL, which the guard keeps from the user's event triggers. */
 final class UsersEventTriggersTest extends Stage {
+  private static final String WRITE = "insert into grants values (1, 'alice', 'none')";
+
   private void reopenUnder(String body, String enabled) throws SQLException {
     owner.run("create table ddl_log(tag text); truncate grants");
     superuser.run(
@@ -21,14 +24,59 @@ final class UsersEventTriggersTest extends Stage {
     reopen();
   }
 
+  /** As where its owner is no real superuser. The relay then runs the DDL itself. */
+  private void weakenTheGuard() throws SQLException {
+    superuser.run("alter function rangefence_guard.record_opening security invoker");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"enable, O", "enable always, A", "enable replica, R"})
+  void noneSeesAnOpeningOrIsChangedByIt(String enabled, String state) throws Exception {
+    reopenUnder("insert into public.ddl_log values (tg_tag)", enabled);
+    assertThat(standing().kept()).containsExactly("acl");
+    assertThat(owner.text("select tag from ddl_log")).isEmpty();
+    assertThat(owner.text("select evtenabled from pg_event_trigger where evtname = 'audit'"))
+        .contains(state);
+  }
+
+  @Test
+  void oneThatWritesAFrontedTableDoesNotHaveTheRelayWaitForItself() throws Exception {
+    weakenTheGuard();
+    rewrite("patience", "01:00:00", "0");
+    reopenUnder(WRITE, "enable");
+    assertThat(read("acl/1")).contains("none");
+    assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  @Test
+  void setupRunsBesideOneThatWritesAFrontedTable() throws Exception {
+    reopenUnder("insert into public.grants values (3)", "enable");
+    superuser.run(Schemas.guardFor("owner"));
+    sit(CLUSTER);
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  @Test
+  void nothingIsKeptUntilThatWriteHasCommitted() throws Exception {
+    weakenTheGuard();
+    relay.run("begin");
+    reopenUnder(WRITE, "enable");
+    assertThat(fill("acl/1").generation()).isZero();
+    relay.run("commit");
+    assertThat(fill("acl/1").generation()).isNotZero();
+  }
+
   @Test
   void oneThatAuditsFindsItsTable() throws Exception {
+    weakenTheGuard();
     reopenUnder("insert into ddl_log values (tg_tag)", "enable always");
     assertThat(standing().kept()).containsExactly("acl");
   }
 
   @Test
   void oneThatRefusesAllDdlHoldsUpNoCommit() throws Exception {
+    weakenTheGuard();
     reopenUnder("raise 'schema freeze'", "enable always");
     assertThat(standing().generation()).isZero();
     assertThat(standing().problems().get("acl")).contains("schema freeze");
@@ -56,7 +104,6 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("no generation opens without DDL")
   void norDoesOneThatIsEnabledAlways() throws Exception {
     reopenUnder("raise 'schema freeze'", "enable always");
     assertThat(standing().kept()).containsExactly("acl");

@@ -41,6 +41,9 @@ public interface FrontedStore extends AutoCloseable {
 
   /** The cache servers, as the relay sees them. Any thread may call it. */
   interface Owners {
+    /** After a server's name, it is a {@link #trouble} that another relay may not have. */
+    String TAKES_NO_DROPS = " takes no drops: it is out of reach, or lacks --front";
+
     /** This server's name. */
     String name();
 

@@ -128,7 +128,7 @@ final class Drops implements FrontedStore.Owners {
                     .map(CompletableFuture::resultNow)
                     .filter(name -> !name.isEmpty())
                     .findFirst()
-                    .map(name -> name + " takes no drops: it is out of reach, or lacks --front")
+                    .map(name -> name + TAKES_NO_DROPS)
                     .or(() -> Optional.of("a range has no working owner").filter(_ -> stuck > 0)),
             loop);
   }

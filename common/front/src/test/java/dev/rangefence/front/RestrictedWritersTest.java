@@ -1,0 +1,104 @@
+package dev.rangefence.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.postgres.LocalPostgres;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A security-restricted operation may defer no trigger, and its settings are taken back. */
+final class RestrictedWritersTest extends Stage {
+  private static final String REFRESH = "; refresh materialized view summary;";
+  private static final String INSERT = "insert into grants values (3)";
+  private static final String DELETE = "delete from grants where securable = 2";
+
+  private void sweepBy(String statements) throws SQLException {
+    owner.run(
+        """
+        create function sweep() returns int language plpgsql set search_path = public
+          as $$ begin %s; return 1; end $$;
+        create materialized view summary as select sweep() with no data
+        """
+            .formatted(statements));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        REVOKE + REFRESH + INSERT,
+        REFRESH + REVOKE + ";" + INSERT,
+        "set constraints all immediate;" + REVOKE + REFRESH + INSERT,
+        REVOKE + "; create materialized view other as select sweep();" + INSERT,
+        REVOKE + "; select sweep();" + INSERT
+      })
+  void everyKeyIsDropped(String statements) throws Exception {
+    sweepBy(DELETE);
+    long generation = standing().generation();
+    assertThat(write(owner, "begin;" + statements + "; commit"))
+        .containsExactlyInAnyOrder("acl/1", "acl/2", "acl/3");
+    assertThat(standing().generation()).isEqualTo(generation);
+  }
+
+  @Test
+  void oneThatFiresTheDeferredTriggersLosesNoLaterKey() throws Exception {
+    sweepBy("set constraints all immediate");
+    long generation = standing().generation();
+    write(owner, "begin;" + REVOKE + REFRESH + INSERT);
+    reopen();
+    assertThat(standing().generation()).isNotEqualTo(generation);
+    assertThat(fill("acl/3").generation()).isZero();
+  }
+
+  @Test
+  void manyOfThemTakeFewLocks() throws Exception {
+    owner.run("create sequence ids");
+    sweepBy("insert into grants values (nextval('ids'))");
+    assertThat(write(owner, "begin" + REFRESH.repeat(80))).hasSize(80);
+    assertThat(fill("acl/80").generation()).isZero();
+    assertThat(owner.text("select count(*) < 64 from pg_locks where locktype = 'advisory'"))
+        .contains("t");
+  }
+
+  @Test
+  @ExpectedToFail("our setting is taken back too, and none of our code runs at the commit")
+  void itsCommitWaitsForTheDisk() throws Exception {
+    sweepBy(DELETE);
+    write(owner, "set synchronous_commit = off; begin" + REFRESH + "set constraints all immediate");
+    assertThat(owner.text("show synchronous_commit")).contains("local");
+  }
+
+  /** From PostgreSQL 16 on, only the rows of the lesser owner's table are applied in that way. */
+  @Test
+  void aSubscriptionMayWriteTheTablesOfTwoOwners() throws Exception {
+    try (LocalPostgres source = start("source", 1, "wal_level=logical")) {
+      source.sql(
+          """
+          create table grants(securable int); create table part(id int);
+          create publication p for table grants, part
+          """);
+      owner.run("create table parts(id int) partition by list (id)");
+      admin.add("parts", "parts", List.of("id"), List.of());
+      superuser.run("create table part partition of parts default");
+      reopen();
+      superuser.run(
+          """
+          create subscription s connection 'host=127.0.0.1 port=%d dbname=postgres user=rangefence'
+          publication p with (copy_data = false)
+          """
+              .formatted(source.port()));
+
+      source.sql("insert into part values (1);" + INSERT + "; insert into part values (2)");
+      assertThat(
+              write(
+                  superuser,
+                  "do $$ begin while not exists (table part) loop perform pg_sleep(0.01); end loop;"
+                      + " end $$"))
+          .containsExactlyInAnyOrder("parts/1", "acl/3", "parts/2");
+      superuser.run("drop subscription s");
+    }
+  }
+}

@@ -1,0 +1,23 @@
+# A subscription or a refresh lost fronted keys, which stayed stale
+
+Status: fixed, but for the wait for the disk. Tests: `RestrictedWritersTest`.
+
+An independent test had a subscription on PostgreSQL 18 write a superuser's partition, and then revoke a grant. The grant was served for good. So was one that a materialized view's query had deleted.
+In other orders the subscription failed at each try, and 40,000 rows filled the table of locks.
+
+All have one cause. After a security-restricted operation PostgreSQL keeps the rows and takes back every setting, and our list of keys and count of intents are settings. It also refuses deferred triggers there.
+
+A writer now finds out whether it is in such an operation, by a `CLOSE` that PostgreSQL refuses there. It then leaves the list alone, counts its locks in `pg_locks`, and has the key dropped at once.
+If the operation fires the deferred triggers itself, the list would come back with nothing queued for it. That ends the generation, as `RESET ALL` does.
+
+| Option | |
+|---|---|
+| A queued row for each key | It trusts no setting. But each key would need a round, unless a setting again held the keys between two rows' triggers. |
+| Count the keys in a sequence | A rollback to a savepoint would look like a loss. |
+| Try `UNLISTEN` | A session that has ever listened could then prepare no transaction. |
+
+A function's `SET` clause takes back only its own setting, which a test shows. An extension in C that takes back all settings around a write, with no restriction, would still lose keys. We know of none that does so to a user's table.
+
+The cost is a cursor and a subtransaction without an id for each key.
+
+Still open: our `synchronous_commit = local` is taken back too, and nothing of ours runs at such a commit. If it is asynchronous, a crash can lose it while a lease still shows it. `itsCommitWaitsForTheDisk` is expected to fail.
