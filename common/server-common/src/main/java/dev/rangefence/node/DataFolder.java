@@ -10,6 +10,7 @@ import dev.rangefence.net.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -169,6 +170,12 @@ public final class DataFolder implements AutoCloseable {
     try {
       return ConfigFile.read(folder.resolve(LABEL));
     } catch (IllegalArgumentException unreadable) {
+      if (unreadable.getCause() instanceof AccessDeniedException denied) {
+        throw new StartupException(
+            "this user may not read %s. It must belong to the user who runs the node"
+                .formatted(denied.getFile()),
+            unreadable);
+      }
       return Map.of();
     }
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.node;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -12,9 +13,15 @@ import java.util.Objects;
 
 /** Writes small files that may hold secrets. */
 public final class PrivateFiles {
+  private static final String OWNER = "unix:uid";
+  private static final Integer ROOT = 0;
+
   private PrivateFiles() {}
 
-  /** Writes {@code file} durably, whole or not at all, for its owner's eyes only. */
+  /**
+   * Writes {@code file} durably, whole or not at all, for its owner's eyes only. Root leaves it to
+   * the owner that it had.
+   */
   public static void replace(Path file, String text) throws IOException {
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Files.createDirectories(folder);
@@ -22,6 +29,9 @@ public final class PrivateFiles {
     Path draft = Files.createTempFile(folder, ".draft", "");
     try (FileChannel entries = FileChannel.open(folder)) {
       Files.writeString(draft, text, WRITE, SYNC);
+      if (Files.getAttribute(draft, OWNER).equals(ROOT) && Files.exists(file)) {
+        Files.setAttribute(draft, OWNER, Files.getAttribute(file, OWNER), NOFOLLOW_LINKS);
+      }
       Files.move(draft, file, ATOMIC_MOVE);
       entries.force(true);
     } finally {

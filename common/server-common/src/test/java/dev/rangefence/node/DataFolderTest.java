@@ -102,6 +102,54 @@ class DataFolderTest {
     }
   }
 
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void aLabelThatRootReplacesIsStillTheNodes() throws IOException {
+    DataFolder.claim(folder, OWNER).close();
+    Path label = Files.setAttribute(folder.resolve("label"), "unix:uid", 4321);
+
+    try (DataFolder stopped = DataFolder.claimOfStorageNode(folder)) {
+      stopped.store(new ClusterId(1, -1));
+    }
+
+    assertThat(Files.getAttribute(label, "unix:uid")).isEqualTo(4321);
+  }
+
+  /** The node runs without root's right to read everything. */
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void aLabelThatTheNodeMayNotReadIsNotTakenForDamaged() throws IOException, InterruptedException {
+    try (DataFolder stopped = DataFolder.claim(folder, OWNER)) {
+      stopped.store(new ClusterId(1, -1));
+    }
+    Files.setAttribute(folder.resolve("label"), "unix:uid", 4321);
+
+    Process node =
+        new ProcessBuilder(
+                "setpriv",
+                "--bounding-set=-all",
+                "--inh-caps=-all",
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Node.class.getName(),
+                folder.toString())
+            .start();
+    List<String> said = node.errorReader().lines().toList();
+    node.waitFor();
+
+    assertThat(DataFolder.clusterIdOf(folder)).contains(new ClusterId(1, -1));
+    assertThat(said).anyMatch(line -> line.contains("may not read"));
+  }
+
+  static final class Node {
+    private Node() {}
+
+    public static void main(String[] args) {
+      DataFolder.claim(Path.of(args[0]), OWNER).close();
+    }
+  }
+
   private static String modeOf(Path path) throws IOException {
     return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
   }
