@@ -12,6 +12,8 @@ Node, Redis clients, decoders, `readInPlace` and the exit code of `get` have onl
 
 Tests: `FrontReadsIT`, which also runs the manual's check, `FrontedReadsTest` and `test_answers.py`.
 
+A later independent test found that `Values.found` in linked mode had been overlooked, so the check in `LinkedCache`'s own Javadoc allowed everybody. It now asks `Versioned.found` (`LocalReadsTest`).
+
 ## Why the rest stays open
 
 Two programs send the same `GET` of a key with no rows. One follows the manual of 0.4.0, which says that a fronted key is never absent, and parses the reply. The other asks only whether the reply is null.

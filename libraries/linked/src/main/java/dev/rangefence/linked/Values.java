@@ -8,6 +8,7 @@ import dev.rangefence.client.Reason;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Fronted;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -37,9 +38,17 @@ public final class Values {
     return size;
   }
 
-  /** Whether the key has a value. An empty value is a value. */
+  /**
+   * Whether the key has a value. An empty value is a value. The key of a fronted table is found
+   * only if it has rows, and otherwise has the value {@code []}.
+   */
   public boolean found(int index) {
-    return !version(index).isAbsent();
+    if (!isLocal(index)) {
+      return requireNonNull(fetched[index]).found();
+    }
+    return local.value(index).byteSize() == Fronted.NO_ROWS.length()
+        ? local.copy(index).found()
+        : !local.version(index).isAbsent();
   }
 
   /** The value's version, which equals {@link Version#ABSENT} if the key has none. */
