@@ -9,3 +9,9 @@
 **Cost.** A client of 0.3.2 asks a server at every read until its library is upgraded.
 
 **Test.** The cache's `ReadLeasesTest.aClientThatMayNotCountRecallsReadsWithoutLeases`.
+
+## Since replaced
+
+The handshake now refuses every peer that names no release, whichever end dials, and says why (`CompressedLinksTest`). A release has to work only beside the one before it.
+With that went the code for such peers: the rule above, listing by a request for each page, expanding compressed values for them, a gateway's right to write reserved keys, whole reports for old controllers, and believing a replica that cannot be reminded.
+What those releases stored still opens. The cost is that Java clients of 0.3.2 must be upgraded before the servers.

@@ -16,7 +16,6 @@ import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.Fingerprint;
-import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.ServerTime;
@@ -34,7 +33,7 @@ import java.util.stream.Stream;
 /** A cache server's port, as docs/internals/transport.md describes it. */
 record CacheWire(Address address) implements Wire {
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
-  private static final long CONTROL_CALL = Long.MIN_VALUE;
+  private static final long CONTROL_CALL = Long.MIN_VALUE + 1; // Names release 0.4.
   private static final ServerTime DISTANT = new ServerTime(Long.MAX_VALUE / 2, Long.MAX_VALUE);
   private static final int HELLO = 1;
   private static final int WELCOME = 2;
@@ -86,7 +85,6 @@ record CacheWire(Address address) implements Wire {
             new Request.Write(1, Transaction.of(key, Bytes.utf8("value")), DISTANT, false),
             new Request.Write(1, Transaction.of(key, null), DISTANT, false),
             new Request.Write(1, batch, DISTANT, false),
-            new Request.ListKeys(1, false, true, new PageRequest(prefix, key, 10)),
             new Request.ReadWithPages(
                 7,
                 true,

@@ -35,7 +35,6 @@ public sealed interface Reply extends CacheMessage
         Reply.HotKeys,
         Reply.Recall,
         Reply.Page,
-        Reply.Listed,
         Reply.NewMap,
         CacheStats {
   /**
@@ -244,16 +243,6 @@ public sealed interface Reply extends CacheMessage
   }
 
   record Row(Key key, Version version, Bytes value) {}
-
-  /**
-   * A page of a listing, as it was at some moment after the request arrived.
-   *
-   * @param ageNanos the page had been the same for at least this long
-   * @param more whether further keys had the prefix; if so, {@code keys} is not empty
-   */
-  @Tag(90)
-  record Listed(long mapEpoch, long ageNanos, List<ListedKey> keys, boolean more)
-      implements Reply {}
 
   record ListedKey(Key key, Version version) {}
 

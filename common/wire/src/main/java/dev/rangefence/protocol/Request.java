@@ -155,17 +155,6 @@ public sealed interface Request extends CacheMessage {
   }
 
   /**
-   * How 0.3.2 asks for a page, and is asked. Gets {@link Reply.Listed}.
-   *
-   * @param mapEpoch as in a {@link Read}
-   * @param backup as in a {@link Read}
-   * @param wantsAge whether the page is one part of a snapshot. If not, its age may be given as 0.
-   */
-  @Tag(20)
-  record ListKeys(long mapEpoch, boolean backup, boolean wantsAge, PageRequest page)
-      implements Request {}
-
-  /**
    * Gets {@link Reply.Pong} at once. It probes a silent server, keeps read leases alive, and asks
    * the time.
    */

@@ -3,7 +3,6 @@ package dev.rangefence.testkit;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.codec.ValueCodec;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
@@ -138,7 +137,7 @@ final class SimLink<M> implements Link<M> {
     if (world.running() != null && !loop.inLoop()) {
       throw new AssertionError("a link was used off its loop, to send " + message);
     }
-    byte[] bytes = ValueCodec.forReader(peerVersion(), protocol.codec()).encode(message);
+    byte[] bytes = protocol.codec().encode(message);
     if (bytes.length > protocol.maxFrameBytes()) {
       throw new IllegalArgumentException("a message of " + bytes.length + " bytes is too large");
     }

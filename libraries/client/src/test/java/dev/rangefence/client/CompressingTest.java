@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Compression;
-import dev.rangefence.core.link.ClusterVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,16 +33,6 @@ class CompressingTest {
   @Test
   void nothingIsCompressedUnasked() {
     RangefenceClient client = cluster.client(builder -> builder);
-
-    cluster.world.await(client.putAsync(KEY, VALUE));
-
-    assertThat(Compression.stored(cluster.get(KEY).value())).isEqualTo(VALUE.toByteArray());
-  }
-
-  @Test
-  void aServerOfTheLastReleaseGetsWhatWasWritten() {
-    cluster.process("a").runRelease(ClusterVersion.V0_3);
-    RangefenceClient client = cluster.client(builder -> builder.compression(true));
 
     cluster.world.await(client.putAsync(KEY, VALUE));
 

@@ -58,9 +58,6 @@ final class FakeCluster {
   Duration leaseTime = LEASE;
   boolean offersLeases;
 
-  /** Whether the servers are of 0.3.2, and take a request for each page. */
-  boolean listsAlone;
-
   /** Writes are answered one after another, each so long after the last. */
   Duration writesTake = Duration.ZERO;
 
@@ -222,18 +219,12 @@ final class FakeCluster {
             .schedule(writingUntilNanos - world.nowNanos(), () -> link.send(call, write(write)));
       } else if (message instanceof Request.Write write) {
         link.send(call, write(write));
-      } else if (message instanceof Request.ListKeys list) {
-        link.send(call, list(list));
       } else if (message instanceof Request.Scan scan) {
         link.send(call, page(scan.after() == null ? table : table.tailMap(scan.after(), false)));
       }
     }
 
     private void answerAll(long call, Request.ReadWithPages mixed) {
-      if (listsAlone) {
-        link.send(call, new Reply.Refused(Refusal.UNSUPPORTED, map.epoch()));
-        return;
-      }
       Map<Integer, Request.PageAsk> pages = new HashMap<>();
       mixed.pages().forEach(page -> pages.put(page.index(), page));
       for (int i = 0; i < mixed.read().asks().size(); i++) {
@@ -296,16 +287,23 @@ final class FakeCluster {
       Request.Read read = mixed.read();
       AnswerBatch one = new AnswerBatch(1);
       PageRequest page = ask.in(read);
-      if (!(list(new Request.ListKeys(0, read.backup(), true, page))
-          instanceof Reply.Listed listed)) {
+      Prefix prefix = page.prefix();
+      if (!owns(prefix.asKey()) && !read.backup()) {
         return one.declined(ask.index(), Refusal.WRONG_OWNER);
       }
-      Bytes value = PageValue.of(page.prefix(), listed.keys(), listed.more());
+      long sinceNanos =
+          changedNanos.keySet().stream()
+              .filter(prefix::matches)
+              .mapToLong(changedNanos::get)
+              .max()
+              .orElse(0);
+      long ageNanos = world.nowNanos() - sinceNanos;
+      Bytes value = list(page);
       long digest = PageValue.digest(value, mixed.secret()).value();
       boolean lease = page.after() == null && read.asks().wantsLease(ask.index());
       return digest == read.asks().heldVersion(ask.index())
-          ? one.unchanged(ask.index(), lease, listed.ageNanos())
-          : one.found(ask.index(), lease, listed.ageNanos(), digest, value);
+          ? one.unchanged(ask.index(), lease, ageNanos)
+          : one.found(ask.index(), lease, ageNanos, digest, value);
     }
 
     private Reply write(Request.Write write) {
@@ -326,27 +324,15 @@ final class FakeCluster {
       return new Reply.Committed(version, List.of());
     }
 
-    private Reply list(Request.ListKeys request) {
-      PageRequest page = request.page();
-      Prefix prefix = page.prefix();
-      if (!owns(prefix.asKey()) && !request.backup()) {
-        return new Reply.Refused(Refusal.WRONG_OWNER, map.epoch());
-      }
+    private Bytes list(PageRequest page) {
       List<Reply.ListedKey> keys =
           table.keySet().stream()
-              .filter(prefix::matches)
+              .filter(page.prefix()::matches)
               .filter(key -> page.after() == null || key.compareTo(page.after()) > 0)
               .map(key -> new Reply.ListedKey(key, get(key).version()))
               .toList();
-      long sinceNanos =
-          changedNanos.keySet().stream()
-              .filter(prefix::matches)
-              .mapToLong(changedNanos::get)
-              .max()
-              .orElse(0);
       int count = Math.min(page.limit(), keys.size());
-      return new Reply.Listed(
-          map.epoch(), world.nowNanos() - sinceNanos, keys.subList(0, count), count < keys.size());
+      return PageValue.of(page.prefix(), keys.subList(0, count), count < keys.size());
     }
 
     private Reply page(Map<Key, Versioned> rest) {

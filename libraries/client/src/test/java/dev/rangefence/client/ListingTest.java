@@ -199,38 +199,6 @@ final class ListingTest {
   }
 
   @Test
-  void aServerOfTheLastReleaseIsAskedForEachPageByItself() {
-    cluster.listsAlone = true;
-    RangefenceClient copying = withThePageLeased();
-    cluster.set(A, "v");
-
-    assertThat(world.await(copying.listAsync(PREFIX)).keys()).containsExactly(A);
-    assertThat(readsOfPages()).hasSize(1);
-    String both =
-        snapshot(view ->
-            view.listAsync(PREFIX)
-                .thenCombine(view.getAsync(A), (page, a) -> page.names() + " " + a.found()));
-    assertThat(both).isEqualTo("[a] true");
-  }
-
-  @Test
-  void pagesForSuchAServerAllLeaveAtOnceAndHoldUpNoRead() {
-    cluster.listsAlone = true;
-    world.await(client.listAsync(PREFIX));
-    cluster.heard.clear();
-    world.wires().hold("a", "app");
-
-    for (int page = 0; page < 30; page++) {
-      client.listAsync(Prefix.of("{t}/" + page));
-    }
-    client.getAsync(A);
-    world.runFor(ofMillis(5));
-
-    assertThat(cluster.heard(Request.ListKeys.class)).hasSize(30);
-    assertThat(cluster.heard(Request.Read.class)).hasSize(1);
-  }
-
-  @Test
   void stepsThatBeginTogetherShareOneRoundTrip() {
     cluster.set(A, "v");
     world.runFor(ofMillis(100));

@@ -37,8 +37,7 @@ final class ClosedClusterTest extends Story {
   @Test
   void anApplicationNeitherReadsNorWrites() {
     committed(loader.put("k", "v"));
-    Request list =
-        new Request.ListKeys(epoch(), false, false, new PageRequest(Prefix.of("{t}"), null, 9));
+    Request list = client.askFor(new PageRequest(Prefix.of("{t}"), null, 9), false, false);
     Request read = new Request.Read(epoch(), false, new AskBatch(1).add(Key.of("k"), 0, false));
 
     assertThat(
@@ -108,12 +107,11 @@ final class ClosedClusterTest extends Story {
   void noApplicationWritesAKeyThatBackupsWouldLeaveOut() {
     a.owner().openness = Openness.OPEN;
     String hidden = Loading.MARKS.getFirst().toUtf8() + "mine";
-    RawClient earlierGateway =
-        new RawClient(world.process("gateway", Role.GATEWAY), "a", a.clock());
+    RawClient gateway = new RawClient(world.process("gateway", Role.GATEWAY), "a", a.clock());
 
     assertThat(refusalOf(client.put(hidden, "v"))).isEqualTo(Refusal.FORBIDDEN);
     committed(client.put("{rangefence-gateway:mine}", "v"));
-    committed(earlierGateway.put(hidden, "v"));
+    assertThat(refusalOf(gateway.put(hidden, "v"))).isEqualTo(Refusal.FORBIDDEN);
   }
 
   private Refusal refusalOf(CompletableFuture<CacheMessage> reply) {

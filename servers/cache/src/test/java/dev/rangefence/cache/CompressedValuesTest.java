@@ -7,13 +7,11 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.link.ClusterVersion;
-import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Transaction;
-import dev.rangefence.testkit.SimProcess;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,14 +54,10 @@ class CompressedValuesTest extends Story {
   }
 
   @Test
-  void aClientWithoutCompressionGetsTheValueThatWasWritten() {
-    SimProcess old = world.process("old", Role.CLIENT);
-    old.runRelease(ClusterVersion.V0_3);
-    RawClient reader = new RawClient(old, "a", old.loop().clock());
+  void aValueReachesItsReaderCompressed() {
     committed(client.write(Transaction.of(KEY, COMPRESSED)));
 
-    assertThat(await(reader.get("policy"))).isEqualTo(TEXT);
-    assertThat(comesCompressed(reader)).isFalse();
+    assertThat(await(client.get("policy"))).isEqualTo(TEXT);
     assertThat(comesCompressed(client)).isTrue();
   }
 

@@ -2,6 +2,7 @@ package dev.rangefence.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.cache.RawClient.Listed;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.protocol.CacheMessage;
@@ -9,11 +10,11 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
-import dev.rangefence.protocol.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,8 +94,8 @@ final class ListingsTest extends Story {
     client.put(PREFIX + "d", null);
     settle();
 
-    CompletableFuture<CacheMessage> overlapping = list();
-    CompletableFuture<CacheMessage> apart = list(page(null, 2));
+    CompletableFuture<Listed> overlapping = list();
+    CompletableFuture<Listed> apart = list(page(null, 2));
     settle();
     assertThat(apart).isDone();
     assertThat(overlapping).isNotDone();
@@ -109,7 +110,7 @@ final class ListingsTest extends Story {
     names(list());
     Runnable letFirstReturn = a.stores().writes.shut();
     client.put(PREFIX + "first", "v");
-    List<CompletableFuture<CacheMessage>> listings = new ArrayList<>();
+    List<CompletableFuture<Listed>> listings = new ArrayList<>();
     for (int i = 0; i < 5; i++) {
       world.runFor(Duration.ofMillis(2));
       listings.add(list());
@@ -134,7 +135,7 @@ final class ListingsTest extends Story {
     settle();
     a.stores().writes.bypass();
 
-    CompletableFuture<CacheMessage> listing = list();
+    CompletableFuture<Listed> listing = list();
     CompletableFuture<CacheMessage> other = client.put(PREFIX + "other", "v");
 
     assertThat(names(listing)).as("storage has it, and has not said so").contains("stalled");
@@ -145,10 +146,10 @@ final class ListingsTest extends Story {
   void aCommitThatOvertakesAFetchIsNotLost() {
     seed(PREFIX + "old", "v");
     Runnable letListReturn = a.stores().lists.shut();
-    CompletableFuture<CacheMessage> early = list();
+    CompletableFuture<Listed> early = list();
     settle();
     committed(client.write(new Draft().delete(PREFIX + "old").put(PREFIX + "new", "v").done()));
-    CompletableFuture<CacheMessage> late = list();
+    CompletableFuture<Listed> late = list();
     settle();
 
     letListReturn.run();
@@ -181,7 +182,7 @@ final class ListingsTest extends Story {
     a.stores().lists.bypass();
     names(list());
     move(a, b);
-    assertThat(await(list())).isEqualTo(new Reply.Refused(Refusal.WRONG_OWNER, epoch()));
+    assertThat(await(list()).refusal()).isEqualTo(Refusal.WRONG_OWNER);
     committed(clientOf(b).put(PREFIX + "new", "v"));
     move(b, a);
 
@@ -204,13 +205,12 @@ final class ListingsTest extends Story {
   @Test
   void aBackupsReadersShareOnlyAFetchThatWasSentAfterTheyCame() {
     RawClient atBackup = clientOf(b);
-    Request request = new Request.ListKeys(epoch(), true, false, FIRST_PAGE);
+    Supplier<CompletableFuture<Listed>> ask = () -> atBackup.page(FIRST_PAGE, true, false);
     Runnable letListReturn = b.stores().lists.shut();
-    CompletableFuture<CacheMessage> early = atBackup.call(request);
+    CompletableFuture<Listed> early = ask.get();
     settle();
     committed(client.put(PREFIX + "new", "v"));
-    List<CompletableFuture<CacheMessage>> late =
-        IntStream.range(0, 50).mapToObj(_ -> atBackup.call(request)).toList();
+    List<CompletableFuture<Listed>> late = IntStream.range(0, 50).mapToObj(_ -> ask.get()).toList();
     settle();
 
     letListReturn.run();
@@ -223,37 +223,36 @@ final class ListingsTest extends Story {
   @Test
   void aBackupGivesAPageAnAgeOnlyIfNoKeyCameAndWent() {
     RawClient atBackup = clientOf(b);
-    Request request = new Request.ListKeys(epoch(), true, true, FIRST_PAGE);
+    Supplier<CompletableFuture<Listed>> ask = () -> atBackup.page(FIRST_PAGE, true, true);
     long half = Duration.ofMillis(500).toNanos();
     committed(client.put(PREFIX + "a", "v"));
-    await(atBackup.call(request));
+    await(ask.get());
     world.runFor(Duration.ofSeconds(1));
-    assertThat(listed(atBackup.call(request)).ageNanos()).isGreaterThan(half);
+    assertThat(listed(ask.get()).ageNanos()).isGreaterThan(half);
 
     committed(client.put(PREFIX + "came", "v"));
     committed(client.put(PREFIX + "came", null));
     world.runFor(Duration.ofSeconds(1));
-    assertThat(listed(atBackup.call(request)).ageNanos()).isLessThan(half);
+    assertThat(listed(ask.get()).ageNanos()).isLessThan(half);
 
     committed(client.put(PREFIX + "a", "again"));
     world.runFor(Duration.ofSeconds(1));
-    assertThat(listed(atBackup.call(request)).ageNanos()).isLessThan(half);
+    assertThat(listed(ask.get()).ageNanos()).isLessThan(half);
   }
 
   @Test
   void aBackupGivesAPageNoAgeIfTheOnlyKeyAfterItWentAndCameBack() {
     RawClient atBackup = clientOf(b);
-    Request request = new Request.ListKeys(epoch(), true, true, page(null, 1));
+    Supplier<CompletableFuture<Listed>> ask = () -> atBackup.page(page(null, 1), true, true);
     committed(client.put(PREFIX + "a", "v"));
     committed(client.put(PREFIX + "b", "v"));
-    assertThat(names(atBackup.call(request))).containsExactly("a", "...");
+    assertThat(names(ask.get())).containsExactly("a", "...");
 
     committed(client.put(PREFIX + "b", null));
     committed(client.put(PREFIX + "b", "back"));
     world.runFor(Duration.ofSeconds(1));
 
-    assertThat(listed(atBackup.call(request)).ageNanos())
-        .isLessThan(Duration.ofMillis(500).toNanos());
+    assertThat(listed(ask.get()).ageNanos()).isLessThan(Duration.ofMillis(500).toNanos());
   }
 
   @Test
@@ -289,24 +288,25 @@ final class ListingsTest extends Story {
     return new PageRequest(Prefix.of(PREFIX), after == null ? null : Key.of(PREFIX + after), limit);
   }
 
-  private CompletableFuture<CacheMessage> list() {
+  private CompletableFuture<Listed> list() {
     return list(FIRST_PAGE);
   }
 
-  private CompletableFuture<CacheMessage> list(PageRequest page) {
+  private CompletableFuture<Listed> list(PageRequest page) {
     return list(client, page);
   }
 
-  private static CompletableFuture<CacheMessage> list(RawClient through, PageRequest page) {
-    return through.call(new Request.ListKeys(through.mapEpoch, false, true, page));
+  private static CompletableFuture<Listed> list(RawClient through, PageRequest page) {
+    return through.page(page, false, true);
   }
 
-  private Reply.Listed listed(CompletableFuture<CacheMessage> reply) {
-    return (Reply.Listed) await(reply);
+  private Listed listed(CompletableFuture<Listed> reply) {
+    assertThat(await(reply).refusal()).isNull();
+    return await(reply);
   }
 
   /** The keys without their prefix, and then "..." if more follow. */
-  private List<String> names(CompletableFuture<CacheMessage> reply) {
+  private List<String> names(CompletableFuture<Listed> reply) {
     List<String> names = new ArrayList<>();
     listed(reply).keys().forEach(row -> names.add(row.key().toUtf8().substring(PREFIX.length())));
     if (listed(reply).more()) {

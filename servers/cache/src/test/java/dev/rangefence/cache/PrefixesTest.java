@@ -84,10 +84,7 @@ final class PrefixesTest extends Story {
     List<Runnable> gates =
         List.of(a.stores().reads.shut(), a.stores().lists.shut(), a.stores().scans.shut());
     List<CompletableFuture<String>> reads = user.getAll("{hr}k", "{sales}k");
-    CompletableFuture<CacheMessage> listing =
-        user.call(
-            new Request.ListKeys(
-                epoch(), false, false, new PageRequest(Prefix.of("{hr}"), null, 10)));
+    var listing = user.page(new PageRequest(Prefix.of("{hr}"), null, 10), false, false);
     CompletableFuture<CacheMessage> scan = user.call(new Request.Scan(Interval.ALL, null));
     settle();
 
@@ -95,9 +92,8 @@ final class PrefixesTest extends Story {
     gates.forEach(Runnable::run);
 
     assertThat(reads).map(this::await).containsExactly("FORBIDDEN", "v");
-    assertThat(List.of(listing, scan))
-        .map(this::await)
-        .containsOnly(new Reply.Refused(Refusal.FORBIDDEN, epoch()));
+    assertThat(await(listing).refusal()).isEqualTo(Refusal.FORBIDDEN);
+    assertThat(await(scan)).isEqualTo(new Reply.Refused(Refusal.FORBIDDEN, epoch()));
   }
 
   @Test

@@ -16,6 +16,8 @@ import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.LentBytes;
 import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.PageValue;
+import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.ServerTime;
@@ -44,6 +46,11 @@ final class RawClient implements Receiver<CacheMessage> {
    * @param text the value, "unchanged", "absent", or the name of the refusal
    */
   record Answer(String text, boolean leased, Duration age, boolean simultaneous) {}
+
+  /**
+   * @param refusal null if the page came
+   */
+  record Listed(Refusal refusal, long ageNanos, List<Reply.ListedKey> keys, boolean more) {}
 
   static final long PAGE_SECRET = 7;
 
@@ -122,6 +129,40 @@ final class RawClient implements Receiver<CacheMessage> {
         .getFirst();
   }
 
+  Request askFor(PageRequest page, boolean backup, boolean wantsAge) {
+    return new Request.ReadWithPages(
+        PAGE_SECRET,
+        wantsAge,
+        List.of(new Request.PageAsk(0, page.after(), page.limit())),
+        new Request.Read(mapEpoch, backup, new AskBatch(1).add(page.prefix().asKey(), 0, false)));
+  }
+
+  CompletableFuture<Listed> page(PageRequest page, boolean backup, boolean wantsAge) {
+    CompletableFuture<Listed> listed = new CompletableFuture<>();
+    send(
+        askFor(page, backup, wantsAge),
+        reply -> {
+          AnswerBatch one = ((Reply.Answers) reply).answers();
+          if (one.size() > 0) {
+            listed.complete(listedOf(page, one));
+          }
+        });
+    return listed;
+  }
+
+  private static Listed listedOf(PageRequest page, AnswerBatch one) {
+    if (one.kind(0) == AnswerBatch.Kind.DECLINED) {
+      return new Listed(one.refusal(0), 0, List.of(), false);
+    }
+    Bytes value = valueOf(one, 0);
+    return new Listed(
+        null, one.ageNanos(0), PageValue.rows(page.prefix(), value), PageValue.hasMore(value));
+  }
+
+  private static Bytes valueOf(AnswerBatch answers, int row) {
+    return answers.value(row) instanceof LentBytes lent ? lent.copy() : (Bytes) answers.value(row);
+  }
+
   /** Asks for one page many times in one request. */
   List<CompletableFuture<Answer>> list(PageRequest page, int times) {
     List<Request.PageAsk> pages =
@@ -182,11 +223,7 @@ final class RawClient implements Receiver<CacheMessage> {
     AnswerBatch answers = frame.answers();
     String text =
         switch (answers.kind(row)) {
-          case FOUND ->
-              (answers.value(row) instanceof LentBytes lent
-                      ? lent.copy()
-                      : (Bytes) answers.value(row))
-                  .toUtf8();
+          case FOUND -> valueOf(answers, row).toUtf8();
           case UNCHANGED -> "unchanged";
           case ABSENT -> "absent";
           case DECLINED -> answers.refusal(row).name();

@@ -7,7 +7,6 @@ import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.CacheMessage;
@@ -40,21 +39,6 @@ final class ReadLeasesTest extends Story {
         .satisfies(
             recall -> assertThat(recall.keyHashes()).containsExactly(Key.of("k").hashCode()));
     assertThat(a.cache().stats().readLeases()).isZero();
-    assertThat(await(holder.lease("k"))).isTrue();
-  }
-
-  @Test
-  void aClientThatMayNotCountRecallsReadsWithoutLeases() {
-    committed(client.put("k", "granted"));
-    RawClient old =
-        new RawClient(
-            world.process("old", Role.CLIENT).runRelease(ClusterVersion.V0_3),
-            a.identity().name(),
-            a.clock());
-    old.mapEpoch = client.mapEpoch;
-
-    assertThat(await(old.lease("k"))).isFalse();
-    assertThat(await(old.get("k"))).isEqualTo("granted");
     assertThat(await(holder.lease("k"))).isTrue();
   }
 

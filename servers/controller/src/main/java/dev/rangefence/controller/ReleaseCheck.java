@@ -94,6 +94,6 @@ final class ReleaseCheck implements Receiver<About> {
 
   @Override
   public void onClosed(Closure why) {
-    heard.complete(Optional.empty());
+    heard.complete(Optional.of(ClusterVersion.V0_3).filter(_ -> why.equals(Closure.TOO_OLD)));
   }
 }

@@ -217,12 +217,12 @@ final class GroupPlanner {
             && !zone.isEmpty()
             && zone.equals(reports.zoneOf(leaving))
             && canLeadWithout(leaving, group, lead);
-    if (swaps && group.members().stream().noneMatch(reports::mayRunFormerRelease)) {
+    if (swaps) {
       steps.add(
           new Send(
               group.id(),
               new Order.SwapReplica(requireNonNull(leaving), node, plan.addressOf(node))));
-    } else if (!swaps || reports.hasHeardForARound()) {
+    } else {
       steps.add(new Send(group.id(), new Order.AddReplica(node, plan.addressOf(node))));
     }
   }

@@ -85,7 +85,6 @@ final class NodeReports {
   private final Map<String, Heard> heard = new TreeMap<>();
   private final Map<String, Long> room = new TreeMap<>();
   private final Set<String> outOfReach = new TreeSet<>();
-  private final Set<String> upgraded = new TreeSet<>();
   private final SilentZones zones = new SilentZones();
   private final SlowNodes slowNodes = new SlowNodes();
   private long surveyedNanos;
@@ -128,9 +127,6 @@ final class NodeReports {
         isReporting(report.name())
             ? requireNonNull(heard.get(report.name())).newestFirst()
             : List.of();
-    if (earlier.isEmpty()) {
-      upgraded.remove(report.name());
-    }
     Map<Integer, Long> wasEmpty =
         earlier.isEmpty() ? Map.of() : requireNonNull(heard.get(report.name())).emptySinceNanos();
     Map<Integer, Long> emptySinceNanos = new TreeMap<>();
@@ -178,10 +174,6 @@ final class NodeReports {
         .map(NodeReport::address);
   }
 
-  void noteShortReport(String node) {
-    upgraded.add(node);
-  }
-
   /** Takes the time that went into the writes which {@code report} counts. */
   void noteWriteNanos(NodeReport report, long nanos) {
     String node = report.name();
@@ -191,11 +183,6 @@ final class NodeReports {
   /** See {@link SlowNodes}. */
   boolean isSlow(String node) {
     return slowNodes.isSlow(node, nowNanos);
-  }
-
-  /** Whether the node is up, and has sent no short report, as none of release 0.3.2 does. */
-  boolean mayRunFormerRelease(String node) {
-    return isReporting(node) && !upgraded.contains(node);
   }
 
   void noteRoom(String node, long bytes) {
@@ -224,7 +211,6 @@ final class NodeReports {
   void forget(String node) {
     room.remove(node);
     outOfReach.remove(node);
-    upgraded.remove(node);
     slowNodes.forget(node);
     ends.forget(node);
     heard.remove(node);

@@ -161,8 +161,6 @@ public final class Placement implements AutoCloseable {
     PlacementLeader leader = this.leader;
     if (request instanceof ControllerLog remembered && caller.role() == Role.STORAGE) {
       return completedFuture(gate.exchange(remembered));
-    } else if (request instanceof PlacementMessage.Remembered) {
-      return completedFuture(notLeader());
     } else if (request instanceof Lookup(long position)) {
       return completedFuture(routesFrom(position));
     } else if (request instanceof FindGroup(int group)) {
@@ -180,10 +178,7 @@ public final class Placement implements AutoCloseable {
           .reports
           .lastReport(caller.name())
           .flatMap(changes::applyTo)
-          .map(report -> {
-            leader.reports.noteShortReport(caller.name());
-            return duties(leader, caller, report, OptionalLong.of(writeNanos));
-          })
+          .map(report -> duties(leader, caller, report, OptionalLong.of(writeNanos)))
           .orElseGet(() -> completedFuture(new PlacementMessage.ReportAll()));
     }
     return caller.role() == Role.STORAGE

@@ -125,7 +125,7 @@ final class PlannersTest {
   }
 
   @Test
-  void aVoteIsSwappedWithinAZoneOnceNoMemberRunsTheFormerRelease() {
+  void aVoteIsSwappedWithinAZone() {
     zones.putAll(Map.of("a", "1", "b", "2", "c", "3", "d", "3"));
     threeGroups();
     enrol("d");
@@ -134,10 +134,6 @@ final class PlannersTest {
     nodes.get("d").put(1, new ReplicaReport(1, 0, 0, false, null));
     pass(Duration.ofSeconds(3));
 
-    names("acd").forEach(reports::noteShortReport);
-    assertThat(groupSteps())
-        .containsExactly(new Send(1, new Order.AddReplica("d", addressOf("d"))));
-    reports.noteShortReport("b");
     assertThat(groupSteps())
         .containsExactly(new Send(1, new Order.SwapReplica("c", "d", addressOf("d"))));
 

@@ -66,7 +66,7 @@ sealed interface DataCommand {
     }
   }
 
-  /** Cache servers cannot refuse these keys to a gateway, since one of 0.3.2 writes them itself. */
+  /** Cache servers of 0.4.0 do not refuse these keys to a gateway. */
   static void requireWritable(Key key) {
     if (GatewayKeys.include(key)) {
       throw new BadCommand(Failures.refused("the cluster keeps this key's tag for itself").text());

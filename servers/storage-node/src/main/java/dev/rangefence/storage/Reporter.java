@@ -1,6 +1,5 @@
 package dev.rangefence.storage;
 
-import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Member;
 import dev.rangefence.storage.group.Group;
@@ -31,9 +30,6 @@ final class Reporter {
   private static final Duration SILENCE = Duration.ofSeconds(1);
   private static final Duration LONGEST_STAY = Duration.ofSeconds(10);
 
-  /** A controller of release 0.3.2 closes the link at a short report, so it seldom gets one. */
-  private static final int WHOLE_REPORTS_AFTER_NO_ANSWER = 100;
-
   private final Member self;
   private final String zone;
   private final Loop loop;
@@ -43,8 +39,6 @@ final class Reporter {
   private final CompletableFuture<Void> mayStop = new CompletableFuture<>();
   private long answeredNanos;
   private long turn;
-  private long wholeUntilTurn;
-  private @Nullable Address wholeFor;
 
   /** The last report as placement has it, if placement took it. */
   private @Nullable NodeReport known;
@@ -117,9 +111,7 @@ final class Reporter {
     NodeReport report =
         new NodeReport(self.name(), self.address(), zone, stopping, replicas, counts.counters());
     turn++;
-    Address controller = placement.next();
-    boolean whole = controller.equals(wholeFor) && turn < wholeUntilTurn;
-    Optional<NodeReport> base = Optional.ofNullable(whole ? null : known);
+    Optional<NodeReport> base = Optional.ofNullable(known);
     Optional<ReportChanges> changes = base.flatMap(it -> ReportChanges.between(it, report, turn));
     CompletableFuture<Boolean> told = tellOfDispute();
     placement
@@ -136,10 +128,7 @@ final class Reporter {
           loop.schedule(reply instanceof Duties ? PAUSE : RETRY_PAUSE, this::report);
           boolean needed = loop.clock().nanos() - answeredNanos < SILENCE.toNanos();
           known = null;
-          if (reply == null && changes.isPresent()) {
-            wholeFor = controller;
-            wholeUntilTurn = turn + WHOLE_REPORTS_AFTER_NO_ANSWER;
-          } else if (reply instanceof Duties duties) {
+          if (reply instanceof Duties duties) {
             known = changes.flatMap(it -> base.flatMap(it::applyTo)).orElse(report);
             answeredNanos = loop.clock().nanos();
             needed = duties.needed();

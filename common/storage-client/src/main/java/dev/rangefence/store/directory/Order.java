@@ -61,7 +61,7 @@ public sealed interface Order {
   @Tag(13)
   record GiveBack(TabletRoute tablet) implements Order {}
 
-  /** Gives the vote of {@code leaving} to {@code node}. Nodes of release 0.3.2 do not know it. */
+  /** Gives the vote of {@code leaving} to {@code node}. */
   @Tag(12)
   record SwapReplica(String leaving, String node, Address address) implements Order {}
 }

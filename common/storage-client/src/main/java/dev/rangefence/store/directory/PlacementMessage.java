@@ -155,10 +155,6 @@ public sealed interface PlacementMessage {
   @Tag(42)
   record Disown(List<GroupMark> evidence) implements PlacementMessage {}
 
-  /** Cache servers of release 0.3.2 send it, and it is ignored. */
-  @Tag(18)
-  record Remembered(List<Address> storageNodes) implements PlacementMessage {}
-
   /** Asks any replica where a group's members listen. It is answered with {@link Routes}. */
   @Tag(20)
   record FindGroup(int group) implements PlacementMessage {}

@@ -1,10 +1,7 @@
 package dev.rangefence.store.replicated;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
-import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.replicated.StorageMessage.Confirmed;
 import dev.rangefence.store.replicated.StorageMessage.Remind;
@@ -21,16 +18,12 @@ import java.util.concurrent.CompletableFuture;
 public record Reminder(GroupMark entry, long term) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /** Never fails. A member of release 0.3 cannot tell, and is believed. */
+  /** Never fails. */
   public CompletableFuture<Boolean> isConfirmedBy(Address member, Caller<StorageMessage> caller) {
     ToGroup question = new ToGroup(entry.group(), new Remind(entry.term(), entry.index()));
     return caller
-        .call(member, new ToGroup(entry.group(), new StorageMessage.WhoLeads(0)), TIMEOUT)
-        .thenCompose(_ -> caller.peerVersion(member))
-        .thenCompose(release ->
-            release.orElseThrow().isAtLeast(ClusterVersion.V0_4)
-                ? caller.call(member, question, TIMEOUT).thenApply(this::confirms)
-                : completedFuture(true))
+        .call(member, question, TIMEOUT)
+        .thenApply(this::confirms)
         .exceptionally(_ -> false);
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Write;
@@ -135,13 +134,6 @@ final class GroupChannelTest implements GroupChannel.Listener {
     toReminders.set(new Confirmed(standing.term()));
     world.runFor(Duration.ofMillis(500));
     assertThat(asked).endsWith(new Read(KEY, false));
-  }
-
-  @Test
-  void oneOfTheLastReleaseIsNotAsked() {
-    node.runRelease(ClusterVersion.V0_3);
-
-    assertThat(readBeyondALeap(() -> standing)).containsExactly(new Read(KEY, false));
   }
 
   /** Yields what the leader is asked, but for who leads. */

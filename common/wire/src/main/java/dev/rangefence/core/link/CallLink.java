@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -63,10 +62,6 @@ final class CallLink<M> implements Receiver.Shedding<M> {
       waiting.put(id, new Waiting<>(request, call));
       onWritable();
     }
-  }
-
-  Optional<ClusterVersion> peerVersion() {
-    return open ? Optional.of(link.peerVersion()) : Optional.empty();
   }
 
   void close() {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,12 +40,6 @@ public final class Caller<M> implements AutoCloseable {
       }
     });
     return reply;
-  }
-
-  /** The release of the node at {@code address}, if a link to it is open. From any thread. */
-  public CompletableFuture<Optional<ClusterVersion>> peerVersion(Address address) {
-    return CompletableFuture.supplyAsync(
-        () -> Optional.ofNullable(links.get(address)).flatMap(CallLink::peerVersion), loop);
   }
 
   /** Closes the link to {@code address}, if there is one, and fails its open calls. */

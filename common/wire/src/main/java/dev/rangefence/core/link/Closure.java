@@ -6,6 +6,11 @@ public record Closure(String reason, Kind kind) {
   public static final Closure DIAL_AGAIN =
       lost("its key needs the JDK's TLS, which the next attempt uses");
 
+  /** The other end knows none of this release's formats (I10). */
+  public static final Closure TOO_OLD =
+      rejected(
+          "releases before 0.4 cannot work with 0.4.1 or later: upgrade the older client or node");
+
   /** What a caller should make of it. */
   public enum Kind {
     /** Another attempt may work. */

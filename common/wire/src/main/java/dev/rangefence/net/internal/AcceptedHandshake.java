@@ -42,6 +42,9 @@ final class AcceptedHandshake extends Handshake {
   void onControl(Control message) {
     if (!(message instanceof Control.Hello hello)) {
       throw outOfTurn();
+    } else if (peerIsTooOld()) {
+      ending.dismiss(Closure.TOO_OLD);
+      return;
     }
     Offer<?> offer = offers.get(hello.protocol());
     boolean certified = access.security().enabled() && Certified.as(hello.caller().role(), channel);

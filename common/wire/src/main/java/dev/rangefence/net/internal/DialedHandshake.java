@@ -168,6 +168,8 @@ public final class DialedHandshake<M> extends Handshake {
   void onControl(Control message) {
     if (message instanceof Control.Goodbye goodbye) {
       end(goodbye.why());
+    } else if (peerIsTooOld()) {
+      end(Closure.TOO_OLD);
     } else if (message instanceof Control.Welcome welcome) {
       onWelcome(welcome);
     } else {

@@ -53,6 +53,10 @@ abstract class Handshake extends ChannelInboundHandlerAdapter implements FrameRe
     return version;
   }
 
+  final boolean peerIsTooOld() {
+    return !version.isAtLeast(ClusterVersion.V0_4);
+  }
+
   final void send(long call, Control message) {
     ByteBuf frame = channel.alloc().directBuffer();
     FrameWriter.append(frame, call, Control.CODEC, message, Control.MAX_FRAME_BYTES);

@@ -2,9 +2,7 @@ package dev.rangefence.net.internal;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.MalformedException;
-import dev.rangefence.core.codec.ValueCodec;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
@@ -46,7 +44,6 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   private Receiver<M> receiver = (call, message) -> {};
   private @Nullable Peer peer;
   private ClusterVersion peerVersion = ClusterVersion.V0_3;
-  private Codec<M> outgoing;
   private @Nullable ClusterId cluster;
 
   /** The handshake's deadline, and then the watch on this process's cluster. */
@@ -67,7 +64,6 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       Affiliation affiliation,
       @Nullable Backlog backlog) {
     this.protocol = protocol;
-    this.outgoing = ValueCodec.forReader(peerVersion, protocol.codec());
     this.loop = (NettyLoop) loop;
     this.affiliation = affiliation;
     this.backlog = backlog;
@@ -119,7 +115,6 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
    */
   void identify(Peer peer, @Nullable ClusterId cluster, ClusterVersion version) {
     this.peerVersion = version;
-    this.outgoing = ValueCodec.forReader(version, protocol.codec());
     this.peer = peer;
     this.cluster = cluster;
     watch.cancel();
@@ -183,7 +178,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       return;
     }
     try {
-      onBatched(wire.outbox().append(call, outgoing, message, protocol.maxFrameBytes()));
+      onBatched(wire.outbox().append(call, protocol.codec(), message, protocol.maxFrameBytes()));
     } catch (OutOfMemoryError e) {
       // The error may end only the link that is being read, and this one would go on with a gap.
       ending.tear();

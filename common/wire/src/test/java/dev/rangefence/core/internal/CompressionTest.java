@@ -8,7 +8,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.codec.ValueCodec;
-import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.LentBytes;
 import io.netty.buffer.ByteBuf;
@@ -71,14 +70,12 @@ class CompressionTest {
   }
 
   @Test
-  void aReaderOfTheLastReleaseGetsItsOwnFormat() {
+  void aChangeTravelsCompressed() {
     Change change = new Change(KEY, COMPRESSED);
     byte[] kept = CHANGE.encode(change);
 
     assertThat(kept.length).isLessThan(100);
     assertThat(CHANGE.decode(kept)).isEqualTo(change);
-    assertThat(ValueCodec.forReader(ClusterVersion.V0_3, CHANGE).encode(change))
-        .isEqualTo(Codec.of(OldChange.class).encode(new OldChange(KEY, true, TEXT)));
   }
 
   @Test
@@ -90,7 +87,7 @@ class CompressionTest {
   }
 
   @Test
-  void anAnswerTravelsCompressedUnlessItsReaderIsOld() {
+  void anAnswerTravelsCompressed() {
     AnswerBatch sent = new AnswerBatch(1).found(0, false, 0, 7, COMPRESSED);
     byte[] kept = AnswerBatch.CODEC.encode(sent);
 
@@ -99,8 +96,6 @@ class CompressionTest {
         .returns(PLAIN.length(), LentBytes::length)
         .returns(PLAIN.asBuffer(), LentBytes::view)
         .returns(PLAIN, LentBytes::copy);
-    assertThat(ValueCodec.forReader(ClusterVersion.V0_3, AnswerBatch.CODEC).encode(sent))
-        .isEqualTo(AnswerBatch.CODEC.encode(new AnswerBatch(1).found(0, false, 0, 7, PLAIN)));
   }
 
   @ParameterizedTest

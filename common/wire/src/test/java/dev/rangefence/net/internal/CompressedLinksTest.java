@@ -12,6 +12,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.NettyNetwork;
@@ -34,6 +35,7 @@ class CompressedLinksTest {
   private static final Change PLAIN = new Change(Key.of("key"), Bytes.utf8("read ".repeat(500)));
   private static final Change COMPRESSED =
       new Change(PLAIN.key(), Compression.compress(PLAIN.value()));
+  private static final Control REFUSAL = new Control.Goodbye(Closure.TOO_OLD);
 
   @AutoClose private final Echoes echoes = new Echoes();
   private final Caller<Change> caller =
@@ -51,35 +53,34 @@ class CompressedLinksTest {
   }
 
   @Test
-  void anOldDialerGetsTheOldWelcomeAndPlainValues() throws IOException {
+  void anOldDialerIsToldWhyItIsRefused() throws IOException {
     NettyServer server = echoes.bind(NODE, Security.none());
     server.answer(CHANGES, echoes.loops.next(), (peer, change) -> completedFuture(COMPRESSED));
     try (Socket socket = new Socket(server.address().host(), server.address().port())) {
       socket.getOutputStream().write(preamble());
       Control hello = new Control.Hello(CLIENT, null, false, CHANGES.name(), 1, null);
       send(socket, Control.CALL, Control.CODEC.encode(hello));
-      assertThat(Control.CODEC.decode(receive(socket))).isInstanceOf(Control.Welcome.class);
 
-      send(socket, 1, CHANGES.codec().encode(PLAIN));
-
-      assertThat(receive(socket)).isEqualTo(CHANGES.codec().encode(PLAIN));
+      assertThat(Control.CODEC.decode(receive(socket))).isEqualTo(REFUSAL);
     }
   }
 
   @Test
-  void anOldServerGetsPlainValues() throws IOException {
+  void anOldServerGetsNoRequest() throws IOException {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Address address = Address.loopback(listener.getLocalPort());
-      caller.call(address, COMPRESSED, PATIENCE);
+      var call = caller.call(address, COMPRESSED, PATIENCE);
       try (Socket socket = listener.accept()) {
         socket.getInputStream().skipNBytes(preamble().length);
         assertThat(Control.CODEC.decode(receive(socket))).isInstanceOf(Control.Hello.class);
 
         send(socket, Control.CALL, Control.CODEC.encode(new Control.Welcome(NODE, null)));
 
-        assertThat(receive(socket)).isEqualTo(CHANGES.codec().encode(PLAIN));
-        caller.call(address, COMPRESSED, PATIENCE);
-        assertThat(receive(socket)).isEqualTo(CHANGES.codec().encode(PLAIN));
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        assertThat(call)
+            .failsWithin(PATIENCE)
+            .withThrowableThat()
+            .withMessageContaining(Closure.TOO_OLD.reason());
       }
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.Loops;
 import io.netty.buffer.Unpooled;
@@ -39,7 +40,10 @@ class HandOverTest {
   void aPeerThatClosesItsSessionRightBehindItsFrameHasSimplyLeft() throws Exception {
     Sessions session = Sessions.between(Sessions.Kind.JDK_ENGINE, Sessions.Kind.NATIVE);
     byte[] welcome = Control.CODEC.encode(new Control.Welcome(Echoes.NODE, null));
-    ByteBuffer frame = ByteBuffer.allocate(1 << 10).putInt(welcome.length).putLong(Control.CALL);
+    ByteBuffer frame =
+        ByteBuffer.allocate(1 << 10)
+            .putInt(welcome.length)
+            .putLong(Control.callFor(ClusterVersion.CURRENT));
     ByteBuffer records = ByteBuffer.allocate(1 << 16);
     session.dialing().wrap(frame.put(welcome).flip(), records);
     session.dialing().closeOutbound();

@@ -79,7 +79,6 @@ public final class Connection implements Receiver<CacheMessage> {
   private int ticks;
   private boolean ticking;
   private boolean pinging;
-  private boolean listsAlone;
   private long lookedNanos;
 
   /** After a stall of this client, the ping whose reply shows that the link has outlived it. */
@@ -161,15 +160,6 @@ public final class Connection implements Receiver<CacheMessage> {
   /** Its place in the order in which connections opened. Until it opens, it comes last. */
   public int number() {
     return number;
-  }
-
-  /** Whether the server has turned out to be of 0.3.2, which takes a request for each page. */
-  public boolean listsAlone() {
-    return listsAlone;
-  }
-
-  public void noteListsAlone() {
-    listsAlone = true;
   }
 
   public LeaseTerm leaseTerm() {
@@ -452,8 +442,6 @@ public final class Connection implements Receiver<CacheMessage> {
       serverClock.heard(pong.time(), nowNanos);
       leases.extend(call, pong.leaseNanos());
       listener.onEpochSeen(this, pong.mapEpoch());
-    } else if (reply instanceof Reply.Listed listed) {
-      listener.onEpochSeen(this, listed.mapEpoch());
     } else if (reply instanceof Reply.Refused refused) {
       listener.onEpochSeen(this, refused.mapEpoch());
     }

@@ -79,9 +79,6 @@ public final class KeysCall extends Call {
   /** Of the reply in hand. */
   private int warrantyNanos;
 
-  /** Whether it asks a server of 0.3.2 for one page. */
-  private boolean listsAlone;
-
   private @Nullable Query<?> lastQuery;
 
   /** The latest of its queries' deadlines. */
@@ -117,17 +114,9 @@ public final class KeysCall extends Call {
     largeLength = length;
   }
 
-  void markListsAlone() {
-    listsAlone = true;
-  }
-
   void start() {
     try {
-      if (listsAlone) {
-        connection.start(this); // It gets no receipt, so in the window it would hold up the reads.
-      } else {
-        connection.startRead(this);
-      }
+      connection.startRead(this);
     } catch (OutOfMemoryError full) {
       stopGrowing(); // It may never leave.
       throw full;
@@ -287,9 +276,6 @@ public final class KeysCall extends Call {
             asks,
             (int) Math.min(Request.Read.NO_TIMEOUT, leftMillis),
             hasSnapshots && !backup ? scratch.warranty.nanos(sentNanos) : 0);
-    if (listsAlone) {
-      return PageAsks.toOldRequest(read, wantsPageAges);
-    }
     return hasPages ? reads.pageAsks().toRequest(read, wantsPageAges) : read;
   }
 
@@ -297,19 +283,13 @@ public final class KeysCall extends Call {
   public boolean onReply(Reply reply) {
     heard = true;
     takingReply = true;
-    if (reply instanceof Reply.Listed listed) {
-      return onReply(reads.pageAsks().fromOldReply(asks.key(0), listed));
-    } else if (reply instanceof Reply.Answers part) {
+    if (reply instanceof Reply.Answers part) {
       warrantyNanos = part.warrantyNanos();
       takeAll(part.answers(), part.simultaneous() ? reads.nextNumber() : Spans.ALONE);
       answered += part.answers().size();
     } else {
       Refusal why = reply instanceof Reply.Refused refused ? refused.why() : Refusal.UNAVAILABLE;
       String cause = reply instanceof Reply.Refused refused ? refused.cause() : "";
-      if (why == Refusal.UNSUPPORTED && hasPages && !listsAlone) {
-        connection.noteListsAlone();
-        onLost(Failure.of(connection.address(), Refusal.UNAVAILABLE));
-      }
       forEachWant(want -> onDeclined(want, why, cause));
       answered = wants.size();
     }

@@ -1,15 +1,10 @@
 package dev.rangefence.client.reads;
 
 import dev.rangefence.client.copies.PageNames;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.PageRequest;
-import dev.rangefence.protocol.PageValue;
-import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
-import dev.rangefence.protocol.Trace;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,19 +31,5 @@ public record PageAsks(long secret) {
       }
     }
     return new Request.ReadWithPages(secret, wantsAges, pages, read.withAsks(asks));
-  }
-
-  /** For a server of 0.3.2, and a read of one page alone. */
-  static Request toOldRequest(Request.Read read, boolean wantsAge) {
-    PageRequest page = PageNames.pageOf(read.asks().key(0));
-    return new Request.ListKeys(read.mapEpoch(), read.backup(), wantsAge, page);
-  }
-
-  /** What a newer server would have answered. */
-  Reply.Answers fromOldReply(Key name, Reply.Listed listed) {
-    Bytes page = PageValue.of(PageNames.pageOf(name).prefix(), listed.keys(), listed.more());
-    long digest = PageValue.digest(page, secret).value();
-    AnswerBatch one = new AnswerBatch(1).found(0, false, listed.ageNanos(), digest, page);
-    return new Reply.Answers(listed.mapEpoch(), 0, false, Trace.NONE, one);
   }
 }

@@ -2,7 +2,6 @@ package dev.rangefence.client.reads;
 
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.copies.CopyTable;
-import dev.rangefence.client.copies.PageNames;
 import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Counters;
 import dev.rangefence.client.operations.Failure;
@@ -195,13 +194,7 @@ public final class Reads {
       return;
     }
     keysAtBackups += backup ? 1 : 0;
-    KeysCall call;
-    if (server.listsAlone() && PageNames.isPage(key)) {
-      call = sendSoon(new KeysCall(this, server, backup, router.epoch()));
-      call.markListsAlone();
-    } else {
-      call = call(server, backup);
-    }
+    KeysCall call = call(server, backup);
     call.add(query, slot, key, refusals);
     if (server.window().addKey()) {
       admission.filled(server);
@@ -215,7 +208,7 @@ public final class Reads {
     }
     Key key = query.set().key(slot);
     Connection helper = secondReads.helperFor(key, owner);
-    if (helper == null || (helper.listsAlone() && PageNames.isPage(key))) {
+    if (helper == null) {
       return;
     }
     KeysCall call = toHelpers.get(helper);

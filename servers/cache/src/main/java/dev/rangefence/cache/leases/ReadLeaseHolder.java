@@ -3,7 +3,6 @@ package dev.rangefence.cache.leases;
 import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.internal.Limits;
-import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
@@ -61,9 +60,6 @@ public final class ReadLeaseHolder {
   private final Counters counters;
   private final int salt;
 
-  /** Clients before 0.4 all look alike, and the oldest of them can lose a recall unawares (R6). */
-  private final boolean countsRecalls;
-
   /** The ids of all held keys, oldest grant first, among some that have since been recalled. */
   private final LongQueue granted = new LongQueue();
 
@@ -88,7 +84,6 @@ public final class ReadLeaseHolder {
     this.loop = link.loop();
     this.counters = counters;
     this.salt = table.nextSalt();
-    this.countsRecalls = link.peerVersion().isAtLeast(ClusterVersion.V0_4);
     this.expiryNanos = loop.clock().nanos();
     this.barredUntilNanos = expiryNanos;
   }
@@ -108,7 +103,7 @@ public final class ReadLeaseHolder {
    */
   public boolean register(long position, int hash, long nowNanos) {
     long id = ReadLeases.idAt(position, hash);
-    Grant grant = !countsRecalls || isBarred(nowNanos) ? Grant.REFUSED : table.add(id, this);
+    Grant grant = isBarred(nowNanos) ? Grant.REFUSED : table.add(id, this);
     if (grant == Grant.REFUSED) {
       return false;
     } else if (grant != Grant.ALREADY_HELD) {

@@ -9,7 +9,6 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.codec.ValueCodec;
 import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
@@ -171,13 +170,7 @@ public final class Entry implements Payload.OffHeap {
 
   /** Appends an entry's version, header and value, as an {@link AnswerBatch} has them. */
   public static void writeAnswer(long answerAddress, ByteBuf out) {
-    int header = header(answerAddress);
-    if (ValueCodec.mustExpand(header, out)) {
-      write(answerAddress, VALUE_HEADER, out);
-      ValueCodec.write(copyValue(answerAddress), out, ByteBuf::writeInt);
-    } else {
-      write(answerAddress, VALUE + Compression.storedLength(header), out);
-    }
+    write(answerAddress, VALUE + Compression.storedLength(header(answerAddress)), out);
   }
 
   /** The value where it lies, read-only. */

@@ -49,7 +49,7 @@ final class AskedPages {
     return index < byIndex.length && byIndex[index] != null;
   }
 
-  static List<Reply.ListedKey> rowsOf(KeyPage page) {
+  private static List<Reply.ListedKey> rowsOf(KeyPage page) {
     return page.entries().stream()
         .map(row -> new Reply.ListedKey(row.key(), row.version()))
         .toList();

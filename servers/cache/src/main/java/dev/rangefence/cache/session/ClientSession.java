@@ -131,7 +131,6 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Read read -> new ReadCall(this, call, read, AskedPages.NONE).start();
       case Request.ReadWithPages mixed ->
           new ReadCall(this, call, mixed.read(), new AskedPages(mixed)).start();
-      case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.ReadTogether read -> new TogetherCall(this, call, read).start(read.keys());
       case Request.ReadManyTogether read -> new TogetherCall(this, call, read).start(read.keys());
       case Request.Write write ->

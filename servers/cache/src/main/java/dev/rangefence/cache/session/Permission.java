@@ -14,7 +14,6 @@ import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
-import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
@@ -149,11 +148,11 @@ final class Permission {
     return isLoader() && touchesKeys(request) && !link.peer().may(Right.ADMIN);
   }
 
-  /** No backup would have it. Gateways of 0.3.2 keep their marks there, and a loader its own. */
+  /** No backup would have it. A loader keeps its marks there. */
   private boolean hidesAKey(Transaction write) {
     for (Change change : write.changes()) {
       if (GatewayKeys.include(change.key())) {
-        return !isLoader() && link.peer().role() != Role.GATEWAY;
+        return !isLoader();
       }
     }
     return false;
@@ -166,7 +165,6 @@ final class Permission {
           Request.ReadWithPages _,
           Request.ReadTogether _,
           Request.ReadManyTogether _,
-          Request.ListKeys _,
           Request.Scan _,
           Request.Write _ ->
           true;
@@ -183,7 +181,6 @@ final class Permission {
           Request.Pause _,
           Request.RelayPause _ ->
           mayRead();
-      case Request.ListKeys list -> mayRead(list.page().prefix().asKey());
       case Request.ReadTogether read -> read.keys().stream().allMatch(this::mayRead);
       case Request.ReadManyTogether read -> read.keys().stream().allMatch(this::mayRead);
       case Request.Scan _, Request.PauseWithin _ -> mayReadEveryKey();

@@ -78,12 +78,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           leader.history.onOutlived(from, report);
         }
       }
-      case LeaseMessage.Closed(boolean on) -> {
-        from.closed = on;
-        if (on && !leader.state.closed()) {
-          link.send(new LeaseMessage.Closed(false)); // 0.3.2 takes no welcome for that news.
-        }
-      }
+      case LeaseMessage.Closed(boolean on) -> from.closed = on;
       case LeaseMessage.Fronts _ -> leader.frontedPrefix.onConfirmed(from);
       case LeaseMessage.AwaitsAdmission _ -> {
         if (leader.history != null) {
