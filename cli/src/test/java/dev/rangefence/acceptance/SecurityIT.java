@@ -68,8 +68,12 @@ class SecurityIT {
     ADMIN.ok("user", "add", "shop", "--rights", "read,write,admin", "--prefix", "{shop} é");
     ADMIN.ok("user", "add", "turner", "--rights", "read");
     ADMIN.ok("user", "add", "leaver", "--rights", "read,write", "--keyring", KEYRING.path());
-    try (ClusterAccess last = CLUSTER.accessWith(KEYRING.ofUser("leaver").forClient())) {
-      for (LocalNode node : CLUSTER.nodes(Role.CONTROLLER, Role.STORAGE, Role.CACHE)) {
+    awaitUser(CLUSTER, "leaver");
+  }
+
+  private static void awaitUser(LocalCluster cluster, String user) {
+    try (ClusterAccess last = cluster.accessWith(cluster.keyring().ofUser(user).forClient())) {
+      for (LocalNode node : cluster.nodes(Role.CONTROLLER, Role.STORAGE, Role.CACHE)) {
         assertThat(Waiting.until(PATIENCE, () -> succeeds(last.about(node.address())))).isTrue();
       }
     }
@@ -80,9 +84,13 @@ class SecurityIT {
   }
 
   private static Cli as(String user) {
+    return as(CLUSTER, user);
+  }
+
+  private static Cli as(LocalCluster cluster, String user) {
     return Cli.rangefence()
-        .with("RANGEFENCE_CONNECT", CLUSTER.node("controller-1").address())
-        .with("RANGEFENCE_CREDENTIALS", KEYRING.ofUser(user).path());
+        .with("RANGEFENCE_CONNECT", cluster.node("controller-1").address())
+        .with("RANGEFENCE_CREDENTIALS", cluster.keyring().ofUser(user).path());
   }
 
   @Test
@@ -103,6 +111,24 @@ class SecurityIT {
 
     as("admin").ok("move", KEY, "--to", "cache-2");
     assertThat(as("admin").ok("get", KEY).out()).isEqualTo(VALUE);
+  }
+
+  @Test
+  void aLoadThatIsDeniedIsNotToldToRunAgain(@TempDir Path folder) throws IOException {
+    ClusterSpec spec = ClusterSpec.defaults().withTls().withCount(Role.GATEWAY, 0);
+    for (Role role : List.of(Role.CONTROLLER, Role.STORAGE, Role.CACHE)) {
+      spec = spec.withCount(role, 1);
+    }
+    Path file = Files.writeString(folder.resolve("keys"), "{\"key\": \"x\", \"value\": \"1\"}");
+    try (LocalCluster closed = LocalCluster.temporaryClosed(spec)) {
+      Cli.on(closed).ok("user", "add", "shop", "--rights", "read,write,admin", "--prefix", "x");
+      awaitUser(closed, "shop");
+
+      Cli.Result denied = as(closed, "shop").run("import", file);
+
+      denied.fails(4, "credentials", "stays closed");
+      assertThat(denied.err()).doesNotContain("run this again");
+    }
   }
 
   @Test

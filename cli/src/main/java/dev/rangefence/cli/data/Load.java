@@ -279,7 +279,11 @@ public final class Load {
   }
 
   private static boolean isLasting(Exception failure) {
-    return Causes.unwrap(failure) instanceof Loader.Stopped stopped && stopped.isLasting();
+    return switch (Causes.unwrap(failure)) {
+      case Loader.Stopped stopped -> stopped.isLasting();
+      case ReadException read -> read.reason() == Reason.DENIED;
+      default -> false;
+    };
   }
 
   private static CommandFailure unfinished(Target target, Exception cause) {
