@@ -17,6 +17,7 @@ Letting the round trip age was the obvious fix. But a link can heal a millisecon
 ## Cost
 
 Where a round trip takes over 1.1 s, a small write takes two round trips, or three if an older ping is out. From about 1.35 s on it is refused if its timeout is shorter than that.
+An independent test showed those refusals, and we keep them. Without the ping, a client sees the same on a link that is still slow and on one that has just healed. Any deadline that lets the write cross the first breaks the promise on the second.
 A link that heals between the ping and the write cannot be told from a slow one.
 
 ## Test

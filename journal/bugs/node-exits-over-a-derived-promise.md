@@ -40,3 +40,7 @@ Two things must still be heard:
 - A failed read that the function never awaits, if the function returns. Say that `view.get(ban).then(note)` fails. The exit had kept "no ban" from being returned, so now the snapshot rejects.
 
 What is left: a helper that replaces the error with one that names no cause, since nothing tells that from a mistake of its own. Its test is marked. And `--unhandled-rejections=strict` exits before any event.
+
+An independent test of this fix found that `signal-exit` puts its own copy of `process.emit` back, and that `Promise.any` wraps errors without a cause. The client now looks at `process.emit` at each error, and into an `AggregateError`.
+One of its cases also showed that a read which fails after the function has returned was hushed up. That is Node's to report again.
+Jest gives tests a copy of `process`, so there the rejection still fails the test, as it did before.

@@ -3,7 +3,7 @@ import { ReadError } from "./errors.js";
 /** Whose each error is. Null marks one that has left its snapshot, whatever its cause. */
 const errors = new WeakMap<Error, Rejections | null>();
 const promises = new WeakMap<object, Rejections>();
-let intercepting = false;
+let interceptor: typeof process.emit | undefined;
 
 /**
  * Takes over from Node the rejections that one run's view causes, while nobody awaits them.
@@ -47,13 +47,16 @@ export class Rejections {
     return error;
   }
 
-  /** A listener would not do: it changes the rule for all, and cannot stop the others. */
+  /**
+   * A listener would not do: it changes the rule for all, and cannot stop the others. Some libraries
+   * put their own copy of `process.emit` back, so this looks each time.
+   */
   static #intercept(): void {
-    if (!intercepting) {
-      intercepting = true;
-      process.emit = new Proxy(process.emit, {
+    if (process.emit !== interceptor) {
+      interceptor = new Proxy(process.emit, {
         apply: (emit, self, event) => Rejections.#take(event) || Reflect.apply(emit, self, event),
       });
+      process.emit = interceptor;
     }
   }
 
@@ -71,14 +74,15 @@ export class Rejections {
   }
 }
 
-function ownerOf(reason: unknown): Rejections | null {
-  const seen = new Set<Error>();
-  for (let error = reason; error instanceof Error && !seen.has(error); error = error.cause) {
-    const owner = errors.get(error);
-    if (owner !== undefined) {
-      return owner;
-    }
-    seen.add(error);
+function ownerOf(reason: unknown, outer: unknown[] = []): Rejections | null {
+  if (!(reason instanceof Error) || outer.includes(reason)) {
+    return null;
   }
-  return null;
+  const known = errors.get(reason);
+  if (known !== undefined) {
+    return known;
+  }
+  const causes = reason instanceof AggregateError ? reason.errors : [reason.cause];
+  const owners = causes.map((cause) => ownerOf(cause, [...outer, reason]));
+  return owners.includes(null) ? null : (owners[0] ?? null);
 }

@@ -49,18 +49,23 @@ class Snapshot extends Reader {
 
   protected async answer(clauses: Clause[]): Promise<Answers> {
     if (this.#ended) {
-      const late = new Error("a snapshot may be used only until its function has ended");
-      throw this.#changed || this.#threw ? this.#rejections.adopt(late) : late;
+      throw this.#excuse(new Error("a snapshot may be used only until its function has ended"));
     }
     if (this.#waiting.push(clauses) === 1) {
       // The turn lets chains of promises of different lengths all get this far.
       const step = (): Promise<Answers> =>
         new Promise(setImmediate)
           .then(() => this.#step())
-          .catch((error) => Promise.reject(this.#rejections.adopt(error)));
+          .catch((error) => Promise.reject(this.#excuse(error)));
       this.#lastStep = this.#lastStep.then(step, step);
     }
     return this.#lastStep as Promise<Answers>;
+  }
+
+  /** Once the function has returned a result that stands, only Node can report a failure. */
+  #excuse(error: Error): Error {
+    const returned = this.#ended && !this.#changed && !this.#threw;
+    return returned ? error : this.#rejections.adopt(error);
   }
 
   async #step(): Promise<Answers> {

@@ -174,6 +174,7 @@ test("nor over helpers that wrap the error, clean up slowly, or read after the r
       view.get("b").catch((cause) => Promise.reject(new Error("wrapped", { cause }))),
       view.get("c").finally(pause),
       Promise.all([view.get("d"), view.get("e")]),
+      Promise.any([view.get("d"), view.get("e")]),
       pause().then(() => view.get("f")),
     ]) {
       await call;
@@ -238,6 +239,25 @@ test("but not if the function handles it some turns later", () => {
       return derived.catch(() => "handled");
     });
   equal(failInAProcess(slow), "handled");
+});
+
+test("a library that puts process.emit back does not bring the exit back", () => {
+  const twice = async (failing: Client) => {
+    const emit = process.emit;
+    for (let round = 0; round < 2; round++) {
+      await failing.snapshot((view) => ["a", "b"].map(async (it) => view.get(it))[0]).catch(String);
+      await new Promise(setImmediate);
+      process.emit = emit;
+    }
+    return "alive";
+  };
+  equal(failInAProcess(twice), "alive");
+});
+
+test("a read that fails after its function has returned is not hushed up", () => {
+  const hasty = (failing: Client) =>
+    failing.snapshot(async (view) => void view.get("ban").then(String));
+  throws(() => failInAProcess(hasty), /ReadError/);
 });
 
 test("a failed snapshot that nobody awaits still ends the process", () => {
