@@ -63,6 +63,11 @@ public final class Gossip {
     return roundsUndialled >= ROUNDS_UNDIALLED;
   }
 
+  /** Whether some peer led when it last answered. */
+  public boolean somePeerLeads() {
+    return states.entrySet().stream().anyMatch(it -> it.getKey().equals(it.getValue().leader()));
+  }
+
   /** How {@code peer} was when last asked, if it answered. */
   public Optional<ReplicaState> stateOf(String peer) {
     return Optional.ofNullable(states.get(peer));

@@ -278,6 +278,9 @@ final class Run<C, R> {
     acknowledged.storeIfDue();
     snapshots.tick();
     pacer.allowElections(mayStand());
+    if (gossip.cannotBeDialled() && (leaderTerm.leading() || gossip.somePeerLeads())) {
+      pacer.precedence.goLast();
+    }
     if (admission.mayFollow()) {
       pacer.tick();
     }

@@ -17,6 +17,23 @@ class PrecedenceTest {
   }
 
   @Test
+  void oneThatGoesLastStandsOnceTheOthersHaveLongFailed() {
+    first.goLast();
+    for (int i = 0; i < Precedence.GO_LAST_TICKS; i++) {
+      assertThat(first.mayAskForPreVotes()).isFalse();
+      first.tick();
+    }
+    assertThat(first.mayAskForPreVotes()).isTrue();
+  }
+
+  @Test
+  void itGoesLastNoLongerOnceALeaderHasReachedIt() {
+    first.goLast();
+    first.heardFromLeader();
+    assertThat(first.mayAskForPreVotes()).isTrue();
+  }
+
+  @Test
   void aRivalThatKeepsAskingAndNeverWinsIsWaitedForOnce() {
     for (int i = 0; i < Precedence.GIVE_WAY_TICKS; i++) {
       second.grantedPreVote("a", 7);

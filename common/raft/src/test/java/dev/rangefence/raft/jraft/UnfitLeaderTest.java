@@ -30,6 +30,28 @@ class UnfitLeaderTest {
     }
   }
 
+  /** It can ask both peers for a vote, and they only each other. Starved, they often lose to it. */
+  @Test
+  void oneThatCannotBeDialledIsNotElectedWhileTheOthersAreSlowToAgree() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode unfit = group.leader();
+      group.losing =
+          (caller, message) -> !caller.equals(unfit) && message instanceof RaftMessage.Call;
+      unfit.firewalled = true;
+
+      long spellNanos = group.settings.electionTimeout().multipliedBy(7).toNanos();
+      long[] ledNanos = {System.nanoTime()};
+      group.await(
+          "it to stay out of the lead",
+          () -> {
+            ledNanos[0] = unfit.replica.leading() ? System.nanoTime() : ledNanos[0];
+            return System.nanoTime() - ledNanos[0] > spellNanos;
+          });
+      group.losing = (_, _) -> false;
+      awaitSuccessorOf(unfit, group);
+    }
+  }
+
   @Test
   void oneWhoseReadsHangHandsOverAndIsNotGivenTheLeadBack() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
