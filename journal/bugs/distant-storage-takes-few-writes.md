@@ -8,17 +8,20 @@ The store's own window halved whenever a write took over 250 ms, so it stayed at
 
 ## Fix
 
-A delay that outlasts the least window becomes its base, up to 500 ms, and only 250 ms beyond that is slow.
-We first tried one and a half times the base, as the cache server's window has it. The base is the shortest time seen, so ordinary jitter still halved the window, and 25 to 43 writes a second passed.
+A write now counts as slow after 750 ms. The cache server's own window, which learns storage's delay, keeps the queue far shorter than that. The store's only has to bound the resends.
+
+| Tried first | Result |
+|---|---|
+| Slow is one and a half times a learnt base | The base is the shortest time seen, so ordinary jitter still halved the window. 25 to 43 writes a second passed |
+| Slow is 250 ms beyond a base of up to 500, which is learnt at the least window | With storage that takes 230 ms, give or take 30, seed 15 committed 56 of 100 writes. Its slower replies kept halving the window, but never to its least |
+| Each slow reply takes only half its own bytes off | Replies come in order, so one slow reply makes a round of them slow. `SendWindowTest` still failed |
 
 ## Cost
 
-A flood that keeps storage slow at the least window now raises this limit. The cache server's own window still holds the flood back.
+Resends may queue at storage for 750 ms before the window shrinks, not 250. Storage that takes over 750 ms when idle still gets few writes.
 
-## Test
+## Tests
 
-`SendWindowTest`.
+`SendWindowTest`, and `SteadyStateTest`, which now runs its 24 seeds on the unchanged code too.
 
-## What is left
-
-With storage that takes 230 ms, give or take 30, seed 15 committed 56 of 100 writes. Its slower replies keep halving the window, but never to its least, so it learns no base. That case of the test is expected to fail, and `SteadyStateTest` runs only its planted bugs meanwhile.
+This bug had hidden a weakness of that test. With the fix, none of those seeds found the planted window that never probes. Seed 15's own failure names the same flow, and so had passed for a find. The search for a planted bug now goes on to seed 200. Of 44 further seeds with storage 65 to 200 ms away, 6 found it.

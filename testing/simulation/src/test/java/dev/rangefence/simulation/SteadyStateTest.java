@@ -12,9 +12,20 @@ import org.junit.jupiter.api.Test;
 class SteadyStateTest {
   private static final int SEEDS = Integer.getInteger("seeds", 24);
 
+  /** About one seed in fourteen finds the window that never probes. The search ends there. */
+  private static final int MOST_SEEDS_FOR_A_BUG = 200;
+
   @BeforeAll
   static void quiet() {
     Simulate.silenceLogs();
+  }
+
+  @Test
+  void serviceDependsOnlyOnThePresentConditions() {
+    assertThat(
+            LongStream.rangeClosed(1, SEEDS).parallel().mapToObj(SteadyState::failureOf).toList())
+        .as("what each seed breaks")
+        .containsOnlyNulls();
   }
 
   /** The wall clock never reads the time for a probe. */
@@ -35,7 +46,7 @@ class SteadyStateTest {
 
   private static void assertCaught(String flow, Mutant mutant) {
     assertThat(
-            LongStream.rangeClosed(1, SEEDS)
+            LongStream.rangeClosed(1, MOST_SEEDS_FOR_A_BUG)
                 .parallel()
                 .mapToObj(seed -> String.valueOf(mutant.failureOf(SteadyState.class, seed)))
                 .filter(failure -> failure.startsWith(flow))

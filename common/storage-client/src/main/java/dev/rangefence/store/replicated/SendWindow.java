@@ -7,14 +7,12 @@ import java.time.Duration;
  * are slow and grows when they are quick, so an excess waits in the store, where it can still be
  * refused for certain. In a connection's buffers it could only time out, be resent, and add to the
  * excess. A cache server sends little beyond it but resends, which its own window cannot refuse.
- *
- * <p>A delay that outlasts the smallest window is not the writes' doing. It becomes the base, and
- * only the time beyond it counts.
  */
 final class SendWindow {
-  private static final long SLOW_NANOS = Duration.ofMillis(250).toNanos();
-  private static final long QUICK_NANOS = SLOW_NANOS / 4;
-  private static final long MAX_BASE_NANOS = 2 * SLOW_NANOS;
+  /** Idle storage may take half a second, so only a longer time shows a queue. */
+  private static final long SLOW_NANOS = Duration.ofMillis(750).toNanos();
+
+  private static final long QUICK_NANOS = SLOW_NANOS / 12;
   private static final long FIRST_BYTES = 256 << 10;
   private static final long MAX_BYTES = 2 << 20;
   private static final long STEP_BYTES = 16 << 10;
@@ -22,7 +20,6 @@ final class SendWindow {
   private long limitBytes = FIRST_BYTES;
   private long openBytes;
   private long shrunkNanos;
-  private long baseNanos;
 
   SendWindow(long nowNanos) {
     shrunkNanos = nowNanos;
@@ -40,9 +37,7 @@ final class SendWindow {
   /** The write is no longer on its way, whatever became of it. */
   void ended(int bytes, long sentNanos, long nowNanos) {
     long tookNanos = nowNanos - sentNanos;
-    boolean sample = limitBytes == STEP_BYTES && sentNanos - shrunkNanos >= 0;
-    baseNanos = Math.min(sample ? MAX_BASE_NANOS : baseNanos, tookNanos);
-    if (tookNanos > baseNanos + SLOW_NANOS) {
+    if (tookNanos > SLOW_NANOS) {
       // Once a round: the writes that were sent before the last change say nothing about it.
       if (sentNanos - shrunkNanos >= 0) {
         limitBytes = Math.max(STEP_BYTES, limitBytes / 2);

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Idle storage that is far away. */
 class SendWindowTest {
@@ -18,9 +17,13 @@ class SendWindowTest {
   }
 
   @Test
-  @ExpectedToFail("single slow replies halve the window, but never so far that it learns its base")
   void andThoughOnlySomeDo() {
     assertThat(writesInFlight(230, 260)).isGreaterThan(100);
+  }
+
+  @Test
+  void itClosesWellBeforeWritesWouldBeResent() {
+    assertThat(writesInFlight(800, 800)).isLessThanOrEqualTo(4);
   }
 
   /** After 10,000 writes through a full window, of which one in 100 takes {@code rareMillis}. */
