@@ -23,6 +23,11 @@ It must stand in the end, since its log may be the only one that can win.
 
 Our first form asked, at each pre-vote, whether it could be dialled just then. Its test failed once in two runs. We suspect that verdict, which lapses for a round whenever both peers are silent.
 
+## What is left
+
+With the fix, nine faults without busy loops took 3.8 to 5.2 s. Beside 40 loops, four took 5, 6, 26 and again over 60 s, so we have shown no gain there.
+In the longest, the node won no new term. But its first two hand-overs failed, the others had the lead only 22 s after it had noticed, and they then kept losing it.
+
 ## Cost
 
 If such a replica is the only one that can win, its election comes up to 10 s later.

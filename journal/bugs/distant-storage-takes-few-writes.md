@@ -22,6 +22,6 @@ Resends may queue at storage for 750 ms before the window shrinks, not 250. Stor
 
 ## Tests
 
-`SendWindowTest`, and `SteadyStateTest`, which now runs its 24 seeds on the unchanged code too.
+`SendWindowTest`, and `SteadyStateTest`, which now runs 20 seeds on the unchanged code too.
 
-This bug had hidden a weakness of that test. With the fix, none of those seeds found the planted window that never probes. Seed 15's own failure names the same flow, and so had passed for a find. The search for a planted bug now goes on to seed 200. Of 44 further seeds with storage 65 to 200 ms away, 6 found it.
+This bug had hidden a weakness of that test. With the fix, none of its first 24 seeds found the planted window that never probes. Seed 15's own failure names the same flow, and so had passed for a find. The search for a planted bug now tries up to 200 seeds, and for this one starts at 45. Of 44 further seeds with storage 65 to 200 ms away, 6 found it.

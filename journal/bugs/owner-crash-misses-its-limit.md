@@ -67,3 +67,7 @@ A second model judged that this eases our first version and not the release, and
 | Expire a dead server's lease 600 ms early, so that the grace runs beside the term | Unsafe as it is: the holder already counts on that grace after its term (L10) |
 | A term of 1.5 s | Not tried. It gains 500 ms, and takes ranges from servers that stall for less |
 | A shorter grace | Storage would have less time to renew a lease, which is [too short already](a-starved-cluster-stays-out.md) |
+
+## A held test
+
+`ScenariosIT` shows the miss only by chance. `TakeoverTest.andWithinThreeSecondsThoughMessagesAreSlow` shows it in every run, and is expected to fail. It kills an owner at ten points between two renewals, while each message takes up to 200 ms. With up to 100 ms it passes.

@@ -61,6 +61,17 @@ class StallTest {
     assertThat(keysHedgedPastALateOwner()).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "an owner may be quiet for twice as long as the others were, and few reads are hedged",
+      withExceptions = AssertionError.class)
+  void aPausedOwnersReadsResumeThoughEveryServerHasJustBeenLate() {
+    keysHedgedPastALateOwner();
+
+    assertThat(reads.subList(0, reads.size() - 250)).allMatch(CompletableFuture::isDone);
+  }
+
   private int keysHedgedPastALateOwner() {
     cluster.loopDelayNanos = ofMillis(60).toNanos();
     readFromEach(ofMillis(900));

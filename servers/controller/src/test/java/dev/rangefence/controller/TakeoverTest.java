@@ -23,6 +23,25 @@ class TakeoverTest extends Story {
     cluster.runUntil(this::takenOver, QUICKLY);
   }
 
+  /** Each message takes up to 200 ms, as among cold processes that wait for a core. */
+  @Test
+  @ExpectedToFail(
+      value = "the term and the grace leave 0.4 s for all the messages of a takeover",
+      withExceptions = AssertionError.class)
+  void andWithinThreeSecondsThoughMessagesAreSlow(@TempDir Path disk) {
+    for (int phase = 0; phase < 10; phase++) {
+      cluster = new ControlPlane(1, disk.resolve("" + phase), settings().withSharder(false), 3);
+      cluster.world.wires().delay("*", "*", Duration.ofMillis(200));
+      cluster.runFor(seconds(2 + phase / 20.0));
+      assertThat(ControlPlane.WATCHED).allMatch(cluster::takesWrites);
+
+      cluster.ownerAt(POSITION).process.crash();
+      cluster.runFor(seconds(3));
+
+      assertThat(cluster.takesWrites(POSITION)).as("it takes writes again").isTrue();
+    }
+  }
+
   @Test
   void mostOfADeadOwnersRangesGoToTheirBackups() {
     RangeMap before = b.agent.map();

@@ -55,11 +55,16 @@ final class Calls {
   /** Runs for some seconds with so many calls open, and returns how many succeed in one. */
   double capacity(int open) {
     long startNanos = world.nowNanos();
-    for (int i = 0; i < open; i++) {
-      repeatUntil(startNanos + ofSeconds(4).toNanos());
-    }
+    keepOpen(open, 4);
     world.runFor(ofSeconds(10));
     return donePerSecond(new Span(startNanos, 2, 4));
+  }
+
+  /** From now on, starts a call whenever one of so many has ended. */
+  void keepOpen(int open, int seconds) {
+    for (int i = 0; i < open; i++) {
+      repeatUntil(world.nowNanos() + ofSeconds(seconds).toNanos());
+    }
   }
 
   private void repeatUntil(long endNanos) {

@@ -51,6 +51,25 @@ class OverloadTrialTest {
     }
   }
 
+  /** In the order of their arrival, each would wait for a quarter of a second. */
+  @Test
+  @ExpectedToFail(
+      value = "a link that has offered a little more than the others waits behind them for seconds",
+      withExceptions = AssertionError.class)
+  void hundredsOfEqualWritersThatKeepStorageBusyAreAllServed() {
+    Simulate.silenceLogs();
+    try (var cluster = new LoadedCluster(new LoadedCluster.Shape(2, 1, 20_000, false), 1)) {
+      Calls writes = new Calls(cluster.world, cluster.writes(cluster.clients("w", 320), "k", 2000));
+      cluster.chargeStorage(400_000, 0);
+      long startNanos = cluster.world.nowNanos();
+
+      writes.keepOpen(300, 10);
+      cluster.world.runFor(Duration.ofSeconds(21));
+
+      assertThat(writes.percentDone(new Calls.Span(startNanos, 0, 10))).isEqualTo(100);
+    }
+  }
+
   private static List<Figure> killAThirdUnderLargeValues(long seed) {
     Simulate.silenceLogs();
     return OverloadTrial.THIRD_KILLED.run(new LoadedCluster.Shape(9, 1, 20_000, false), seed);

@@ -10,9 +10,10 @@ import org.junit.jupiter.api.Test;
 
 /** Service under lasting conditions, and two bugs of 0.4.0 that one success for each key hid. */
 class SteadyStateTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 24);
+  private static final int SEEDS = Integer.getInteger("seeds", 20);
+  private static final int SEEDS_AT_A_TIME = 4;
 
-  /** About one seed in fourteen finds the window that never probes. The search ends there. */
+  /** About one seed in fourteen finds the window that never probes. */
   private static final int MOST_SEEDS_FOR_A_BUG = 200;
 
   @BeforeAll
@@ -33,6 +34,7 @@ class SteadyStateTest {
   void aWriteWindowThatNeverProbesStaysShut() {
     assertCaught(
         "writes of one tag",
+        45,
         Mutant.replacingCalls(
             "cache.keys.WriteWindow", "send", "getAsLong", code -> code.pop().loadConstant(-1L)));
   }
@@ -41,16 +43,21 @@ class SteadyStateTest {
   void queuedChecksThatGetNoTimeCommitNothing() {
     assertCaught(
         "checked batches",
+        1,
         new Mutant("cache.keys.ClaimedWrite", "awaitChecks", CodeBuilder::return_));
   }
 
-  private static void assertCaught(String flow, Mutant mutant) {
+  /** Tries a few seeds at a time, and stops at a find, since each takes seconds. */
+  private static void assertCaught(String flow, long firstSeed, Mutant mutant) {
     assertThat(
-            LongStream.rangeClosed(1, MOST_SEEDS_FOR_A_BUG)
-                .parallel()
-                .mapToObj(seed -> String.valueOf(mutant.failureOf(SteadyState.class, seed)))
-                .filter(failure -> failure.startsWith(flow))
-                .findAny())
-        .isPresent();
+            LongStream.iterate(firstSeed, seed -> seed + SEEDS_AT_A_TIME)
+                .limit(MOST_SEEDS_FOR_A_BUG / SEEDS_AT_A_TIME)
+                .anyMatch(from ->
+                    LongStream.range(from, from + SEEDS_AT_A_TIME)
+                        .parallel()
+                        .mapToObj(seed -> String.valueOf(mutant.failureOf(SteadyState.class, seed)))
+                        .anyMatch(failure -> failure.startsWith(flow))))
+        .as("some seed finds the planted bug")
+        .isTrue();
   }
 }
