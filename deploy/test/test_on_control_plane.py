@@ -144,10 +144,33 @@ def test_a_pod_without_a_disk_is_replaced_though_it_never_ends(release: Release,
     until(lambda: release.get("pods", role).keys() > before.keys())
 
 
-def test_the_last_chart_gives_way_and_returns_one_pod_at_a_time(plane: ControlPlane) -> None:
+def of_last_chart(plane: ControlPlane) -> Release:
     release = Release(plane)
     release.helm("install", chart=Path(os.environ["LAST_RELEASE"]) / "deploy/chart")
     release.start_pods(PODS)
+    return release
+
+
+def test_a_rollback_works_in_the_middle_of_the_roll(plane: ControlPlane) -> None:
+    release = of_last_chart(plane)
+    finish(release, release.roll())
+    release.helm("upgrade", "--reuse-values")
+    until(lambda: len(release.get("pods", "cache")) == 6)
+    roll = release.roll()
+    until(lambda: "2 former ones are left" in release.output_of_roll())
+    roll.kill()
+    # Helm 3 takes from a live object whatever the later manifest has and the earlier lacks.
+    manifest = release.call("helm", "get", "manifest", "shop")
+
+    release.call("helm", "rollback", "shop", "1")
+    finish(release, release.roll(), controller=2, storage=2, cache=2, gateway=1)
+
+    assert release.get("pods", "cache").keys() == {f"shop-cache-{n}" for n in range(3)}
+    assert "updateStrategy" not in manifest
+
+
+def test_the_last_chart_gives_way_and_returns_one_pod_at_a_time(plane: ControlPlane) -> None:
+    release = of_last_chart(plane)
     upgrade = "upgrade", "--reuse-values", "--set=controller.image=next"
     with pytest.raises(ValueError, match="First run `deploy/roll"):
         release.helm(*upgrade)

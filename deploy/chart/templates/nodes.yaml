@@ -33,7 +33,9 @@ spec:
   serviceName: {{ $.Release.Name }}-nodes
   podManagementPolicy: Parallel # No node is ready until most of its peers run.
   # Kubernetes would replace a pod while another is down, so deploy/roll does it.
+  {{- if not (dig "metadata" "annotations" "rolling" "" $set) }}{{/* Or a rollback to 0.4.0 would unset it. */}}
   updateStrategy: {type: OnDelete}
+  {{- end }}
   {{- else }}
   strategy: {rollingUpdate: {maxSurge: 0, maxUnavailable: 1}}
   {{- end }}
