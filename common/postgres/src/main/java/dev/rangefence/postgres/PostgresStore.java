@@ -195,6 +195,18 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> accountsFor(long instance, CommitMark mark) {
+    return orUnavailable(
+        storage.inspector.submit(connection -> Accounts.cover(connection, instance, mark)), loop);
+  }
+
+  @Override
+  public CompletableFuture<?> giveUp(long instance, CommitMark mark) {
+    return orUnavailable(
+        storage.inspector.submit(connection -> Accounts.add(connection, instance, mark)), loop);
+  }
+
+  @Override
   public CompletableFuture<Sighting> admit(long instance, long life, Token fresh) {
     return afterProofOfWait(
         instance, connection -> History.admit(connection, instance, life, fresh));

@@ -40,12 +40,18 @@ end $$;
 -- The count of slot 0 leaps to a fresh token, which no copy can reach by admissions that failed.
 -- But a restore takes tokens back, so a former database can have leapt over its successor's count.
 -- Each count that slot 0 leaves therefore stays, as a row of slot -1 (H3).
+-- All counts stay too, in the slots from -64 down, which Accounts.java explains (H10).
 -- The rows of slot -4 are the processes that sent the log when a leader last looked (H7).
 create or replace function rangefence.record_admission(token bigint) returns void
 language plpgsql as $$
+declare
+  ended bigint := rangefence.take_slot(0, 1, 1) / 32 - 1;
 begin
-  insert into rangefence.slots values (-1, rangefence.take_slot(0, 1, 1) / 32 - 1)
-    on conflict do nothing;
+  insert into rangefence.slots values (-1, ended) on conflict do nothing;
+  insert into rangefence.slots
+    select -63 - ended % 60000000 * 32 - n, c
+    from unnest(ended || (rangefence.counts())[2:]) with ordinality as counts(c, n)
+    where c > 0 on conflict do nothing;
   update rangefence.slots set commits = token where slot = 0 and commits < token;
   delete from rangefence.slots where slot = -4;
   insert into rangefence.slots

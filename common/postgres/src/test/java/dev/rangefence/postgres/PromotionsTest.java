@@ -25,6 +25,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -514,6 +515,30 @@ class PromotionsTest {
     assertThat(LongStream.of(10, 20, 21, 22, 30, 39, 40, 41).boxed())
         .filteredOn(count -> objectionTo(CommitMark.of(0, 0, count)) == null)
         .containsExactly(20L, 21L, 30L, 40L);
+  }
+
+  @Test
+  void aCopyAccountsForNoCommitWhoseCountAnotherTookUntilItIsGivenUp() {
+    admitAs(10);
+    CommitMark shared = node.instance().mark();
+    promoteOnceCaughtUp();
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+    CommitMark lost = node.instance().mark();
+    admitAs(20);
+    CommitMark foreign = shared.withLastAdmission(20);
+
+    try (Node leader = new Node(standby.url())) {
+      long copy = leader.instance().id();
+      leader.await(s -> s.admit(copy, 0, new Token(90)));
+      assertThat(leader.write("window", 2, "granted")).isEqualTo(APPLIED);
+      assertThat(leader.instance().mark().covers(lost)).isTrue();
+      List<CommitMark> marks = List.of(shared, lost, foreign);
+      Predicate<CommitMark> accounted = mark -> leader.await(s -> s.accountsFor(copy, mark));
+      assertThat(marks).filteredOn(accounted).containsExactly(shared);
+
+      leader.await(s -> s.giveUp(copy, lost).thenApply(_ -> true));
+      assertThat(marks).filteredOn(accounted).containsExactly(shared, lost);
+    }
   }
 
   private void forgetAdmissions() {

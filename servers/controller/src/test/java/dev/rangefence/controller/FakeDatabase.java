@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 final class FakeDatabase {
   private final Map<String, Client> clients = new HashMap<>();
   private final List<HolderId> departed = new ArrayList<>();
+  private final List<CommitMark> accounts = new ArrayList<>();
   private long instance = 1;
   private List<String> ahead = List.of();
   private Map<String, String> unheard = Map.of();
@@ -170,6 +171,12 @@ final class FakeDatabase {
     earlierAdmissions = new TreeSet<>(List.of(0L));
   }
 
+  /** Puts in place a copy that is in this life. */
+  void failOverInto(long itsLife) {
+    failOver();
+    life = itsLife;
+  }
+
   /** Unlike one of {@link #showToken}, the controllers' search finds it, and they halt. */
   void showTheFormerDatabasesToken() {
     formerToken = new Token(1L << 38);
@@ -280,6 +287,21 @@ final class FakeDatabase {
     }
 
     @Override
+    public CompletableFuture<Boolean> accountsFor(long on, CommitMark wanted) {
+      return later(() ->
+          accounts.stream()
+              .anyMatch(each ->
+                  each.commitsBehind(wanted) == 0
+                      && each.lastAdmission()
+                          <= wanted.lastAdmission() + CommitMark.RISE_WITHIN_ADMISSION));
+    }
+
+    @Override
+    public CompletableFuture<?> giveUp(long on, CommitMark lost) {
+      return later(() -> accounts.add(lost));
+    }
+
+    @Override
     public CompletableFuture<Sighting> beginLife(long on, long newLife, Token floor) {
       return later(() -> {
         if (wire.cut || on != instance) {
@@ -306,6 +328,7 @@ final class FakeDatabase {
     }
 
     private Instance admitted(Token fresh) {
+      accounts.add(now().mark());
       earlierAdmissions.add(admissions);
       admissions = Math.max(admissions + 1, fresh.value());
       confirmedByLife = commits;

@@ -528,6 +528,110 @@ class HistoryTest {
   }
 
   @Test
+  void theLifeAfterAnAcceptedLossOutranksTheOneThatWasGivenUp() {
+    startInALateLife();
+    loseControllers(this::restoreAnEarlyLife);
+    assertThatThrownBy(() -> cluster.await(cluster.admin.recover()))
+        .hasMessageContaining("accept-loss");
+    leaveOnlyAPausedWitness();
+    assertThat(acceptLoss()).isPositive();
+    cluster.runFor(seconds(25));
+
+    owner.process.resume();
+
+    cluster.runFor(seconds(10));
+    assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
+  void aWitnessOfALaterLifeDoesNotMakeItsDatabasePassForWhole() {
+    startInALateLife();
+    long lateLife = database.gateOf(owner.name()).mark().life();
+    Runnable bringBack = database.copy();
+    recoverBehindTheOwnersBack(this::restoreAnEarlyLife);
+    assertRefused();
+
+    bringBack.run();
+    database.failOverInto(lateLife);
+    database.forgiveLoss(); // Or the fake itself would stop the new life.
+
+    cluster.runFor(seconds(10));
+    assertRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aServerThatReturnsTellsOfALossThoughOtherCommitsHaveTakenItsCounts(int lost) {
+    start(1);
+    recoverBehindTheOwnersBack(() -> database.rollBack(lost));
+
+    if (lost > 0) {
+      assertRefused();
+      owner.process.crash();
+      cluster.startOwner(owner.name());
+      cluster.runFor(seconds(10));
+      assertRefused();
+      assertThat(acceptLoss()).isPositive();
+      cluster.runFor(seconds(10));
+    }
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  @Test
+  void butNotOfOneThatWasAcceptedWhileItWasAway() {
+    start(1);
+    owner.process.pause();
+    database.rollBack(1);
+    cluster.runFor(seconds(15));
+    assertThat(acceptLoss()).isEqualTo(1);
+    cluster.runFor(seconds(15));
+
+    owner.process.resume();
+
+    cluster.runFor(seconds(10));
+    assertThat(commit(owner)).isTrue();
+  }
+
+  /** Earlier recoveries would have raised it so far. */
+  private void startInALateLife() {
+    start(1);
+    database.failOverInto(1L << 38);
+    cluster.runFor(seconds(10));
+    assertThat(commit(owner)).isTrue();
+    cluster.runFor(seconds(0.5));
+  }
+
+  private void restoreAnEarlyLife() {
+    database.rollBack(1);
+    database.failOverInto(0);
+  }
+
+  private void leaveOnlyAPausedWitness() {
+    owner.process.pause();
+    for (Owner other : List.copyOf(cluster.owners.values())) {
+      if (!other.equals(owner)) {
+        other.process.crash();
+        cluster.startOwner(other.name());
+      }
+    }
+  }
+
+  private void recoverBehindTheOwnersBack(Runnable meanwhile) {
+    loseControllers(() -> {
+      leaveOnlyAPausedWitness();
+      meanwhile.run();
+      database.forgiveLoss(); // Or the fake itself would stop the recovery.
+    });
+    cluster.await(cluster.admin.recover());
+    cluster.runFor(seconds(10));
+    for (int write = 0; write < 3; write++) {
+      assertThat(commit(cluster.otherThan(owner))).isTrue();
+    }
+    owner.process.resume();
+    cluster.runFor(seconds(10));
+  }
+
+  @Test
   void andNeedsNoWordIfItLacksNothing() {
     start(1);
     loseControllers(database::failOver);

@@ -57,6 +57,7 @@ final class DatabaseCopy {
   private final MemoryStorage storage = new MemoryStorage();
   private final List<Consumer<DatabaseCopy>> log = new ArrayList<>();
   private final NavigableSet<Long> admissions = new TreeSet<>(List.of(0L));
+  private final List<CommitMark> accounts = new ArrayList<>();
   private final Map<Key, CommitMark> writtenBy = new HashMap<>();
   private final Set<Map.Entry<Key, Version>> versions = new HashSet<>();
   private CommitMark mark = CommitMark.NONE;
@@ -122,7 +123,24 @@ final class DatabaseCopy {
     storage.dropGuards();
   }
 
+  boolean accountsFor(CommitMark wanted) {
+    return accounts.stream()
+        .anyMatch(each ->
+            each.commitsBehind(wanted) == 0
+                && each.lastAdmission()
+                    <= wanted.lastAdmission() + CommitMark.RISE_WITHIN_ADMISSION);
+  }
+
+  /** It is no counted commit, so a copy has it if it has the one before. */
+  void giveUp(CommitMark lost) {
+    accounts.add(lost);
+    if (!log.isEmpty()) {
+      log.add(log.removeLast().andThen(copy -> copy.giveUp(lost)));
+    }
+  }
+
   private void countAdmission(Token token) {
+    accounts.add(mark);
     mark = mark.withLastAdmission(Math.max(mark.lastAdmission() + 1, token.value()));
     admissions.add(mark.lastAdmission());
   }

@@ -174,6 +174,27 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   }
 
   @Override
+  public CompletableFuture<Boolean> accountsFor(long instance, CommitMark mark) {
+    return ask(instance, copy -> copy.accountsFor(mark));
+  }
+
+  @Override
+  public CompletableFuture<?> giveUp(long instance, CommitMark mark) {
+    return ask(
+        instance,
+        copy -> {
+          copy.giveUp(mark);
+          return true;
+        });
+  }
+
+  private <R> CompletableFuture<R> ask(long instance, Function<DatabaseCopy, R> question) {
+    return this.<CompletableFuture<R>>roundTrip(() ->
+            isRunning(instance) ? completedFuture(question.apply(database.copy())) : unavailable())
+        .thenCompose(answer -> answer);
+  }
+
+  @Override
   public CompletableFuture<Sighting> admit(long instance, long life, Token fresh) {
     return onInstance(instance, copy -> copy.admit(fresh));
   }

@@ -17,8 +17,14 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
   public static final int SLOTS = 32;
   public static final CommitMark NONE = new CommitMark(0, List.of());
 
+  /** By how much an admission's count may have risen, in a {@link #forked} mark too. */
+  public static final int RISE_WITHIN_ADMISSION = 3;
+
   /** The slot whose count leaps to a token whenever the controllers admit an instance (H2). */
   private static final int ADMISSIONS = 0;
+
+  /** That count also rises if the record of H6 is withdrawn, at most once for each admission. */
+  private static final int WITHDRAWALS = 1;
 
   public CommitMark {
     int used = counts.size();
@@ -79,6 +85,18 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
         IntStream.range(0, SLOTS)
             .mapToObj(slot -> slot == ADMISSIONS ? admission : count(slot))
             .toList());
+  }
+
+  /** Whether this has a life or an admission that those who issued {@code other} never began. */
+  public boolean isForeignTo(CommitMark other) {
+    return life == other.life
+        ? lastAdmission() > other.lastAdmission() + WITHDRAWALS
+        : life > other.life;
+  }
+
+  /** A mark for commits of two histories. No database has had its admission (H10). */
+  public CommitMark forked() {
+    return withLastAdmission(lastAdmission() + WITHDRAWALS + 1);
   }
 
   /** This mark without the commits since then. */

@@ -39,6 +39,15 @@ public interface RestorableStore extends Store {
   CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted);
 
   /**
+   * Whether {@code instance} had the commits of {@code mark} when it left that mark's admission, or
+   * they were given up (H10). It fails like {@link #wasAwaited}.
+   */
+  CompletableFuture<Boolean> accountsFor(long instance, CommitMark mark);
+
+  /** Has {@code instance} account for {@code mark}. It fails like {@link #wasAwaited}. */
+  CompletableFuture<?> giveUp(long instance, CommitMark mark);
+
+  /**
    * Makes a commit on {@code instance}, which is in life {@code life}, that no other copy has (H2).
    * Yields the instance only if that is durable, and if commits wait for a standby that is named.
    *

@@ -38,6 +38,7 @@ final class HistoryFollower {
   private final Loop loop;
   private final LeaseKeeper keeper;
   private final MarkRecorder recorder;
+  private final Testimony testimony;
   private final SequencedSet<CacheServer> leasesHeld = new LinkedHashSet<>();
   private final Runnable endTenures;
   private Timer ticker = Timer.NONE;
@@ -62,6 +63,7 @@ final class HistoryFollower {
     this.store = store;
     this.loop = loop;
     this.recorder = new MarkRecorder(loop, this::reportNews);
+    this.testimony = new Testimony(store, this::onTwoHistories);
     this.keeper = keeper;
     this.endTenures = endTenures;
     store.gate().follow(ruled.ruling());
@@ -92,6 +94,12 @@ final class HistoryFollower {
     unansweredReports = 0;
     recorder.onRuled(next.ruling());
     setGate();
+    if (!keeper.lease().equals(ruledUnder)) {
+      testimony.onNewLease();
+    }
+    if (next.ruling() instanceof Ruling.Open open) {
+      testimony.whileAdmitted(open.instance());
+    }
     ruledUnder = keeper.lease();
     report();
     CacheServer self = keeper.self();
@@ -108,16 +116,18 @@ final class HistoryFollower {
 
   void onRecorded(LeaseMessage.Recorded answer) {
     unansweredReports = 0;
+    testimony.onRecorded(answer.mark());
     recorder.onRecorded(answer.mark());
   }
 
   Acknowledged acknowledged() {
-    return new Acknowledged(ruled.round(), store.gate().mark());
+    return new Acknowledged(ruled.round(), store.gate().mark().max(testimony.recorded()));
   }
 
   private void tick() {
     CommitMark mark = store.gate().mark();
-    if (ruled.ruling() instanceof Ruling.Open) {
+    if (ruled.ruling() instanceof Ruling.Open open) {
+      testimony.whileAdmitted(open.instance());
       soundOutLeader();
     } else {
       reportNews();
@@ -141,7 +151,7 @@ final class HistoryFollower {
   /** {@code mark} is from before the look, or later commits would seem to be missing. */
   private void onSighting(Sighting sighting, CommitMark mark) {
     looking = false;
-    complainIfUnadmitted(sighting);
+    compareWithRuling(sighting);
     String found = sighting.objection(mark);
     if (!closed && !(sighting instanceof Sighting.Unreachable)) {
       boolean changed = found != null || objection != null;
@@ -152,14 +162,32 @@ final class HistoryFollower {
     }
   }
 
-  private void complainIfUnadmitted(Sighting sighting) {
+  private void compareWithRuling(Sighting sighting) {
     boolean unadmitted =
         sighting instanceof Sighting.Instance found
             && !(ruled.ruling() instanceof Ruling.Open open && open.instance() == found.id());
+    if (sighting instanceof Sighting.Instance && !unadmitted) {
+      testimony.onInUse();
+    }
     looksWithoutAdmission = unadmitted ? looksWithoutAdmission + 1 : 0;
     if (looksWithoutAdmission == LOOKS_BEFORE_A_COMPLAINT) {
       looksWithoutAdmission = 0;
       keeper.send(new LeaseMessage.AwaitsAdmission());
+    }
+  }
+
+  /** The mark that this server reports from now on has every database refused (H10). */
+  private void onTwoHistories() {
+    if (!closed) {
+      LOG.log(
+          Level.ERROR,
+          "the database and the controllers have gone back, and lost writes that this server knows"
+              + " of");
+      store
+          .gate()
+          .follow(new Ruling.Open(Sighting.Instance.NONE.id(), store.gate().mark().forked()));
+      setGate();
+      report();
     }
   }
 

@@ -115,7 +115,11 @@ final class HistoryJudge {
   }
 
   void onAcknowledged(ServerRecord from, Acknowledged report) {
-    acknowledged = acknowledged.max(report.mark());
+    // The database that has such a mark lacks what these controllers have acknowledged (H10).
+    boolean forks =
+        state.database().lineage() != Instance.NONE.lineage()
+            && report.mark().isForeignTo(acknowledged);
+    acknowledged = acknowledged.max(forks ? report.mark().forked() : report.mark());
     if (state.database().mark().covers(report.mark())) {
       tellRecorded(from);
     } else {
@@ -344,12 +348,20 @@ final class HistoryJudge {
   private CompletableFuture<Sighting> beginUnlessForeign(Instance found, long life, Token floor) {
     return store
         .highestToken()
+        .thenCombine(noteAcceptedLoss(found), (highest, _) -> highest)
         .handle((highest, failure) -> failure == null && !highest.isAbove(floor))
         .thenCompose(ours ->
             ours
                 ? store.beginLife(found.id(), life, floor)
                 : CompletableFuture.completedFuture(
                     new Sighting.Unreachable("its tokens are unknown, or not these controllers'")));
+  }
+
+  /** A server that returns must not stop the cluster over this loss again (H10). */
+  private CompletableFuture<?> noteAcceptedLoss(Instance found) {
+    return found.id() == lossAcceptedOn
+        ? store.giveUp(found.id(), acknowledged)
+        : CompletableFuture.completedFuture(null);
   }
 
   private void onCommitted(Instance on, Sighting done, Consumer<Instance> next) {

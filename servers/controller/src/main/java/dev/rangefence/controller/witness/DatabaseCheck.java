@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
+import dev.rangefence.core.Token;
 import dev.rangefence.store.history.Choice;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
@@ -55,6 +56,11 @@ public final class DatabaseCheck {
   /** Notes what a cache server has acknowledged, or controllers that are not empty know of. */
   public void hear(CommitMark mark) {
     heard = heard.max(mark);
+  }
+
+  /** Tokens number the lives, and the next life must outrank any that was given up (H9). */
+  Token highestHeard() {
+    return new Token(Math.max(heard.life(), heard.lastAdmission()));
   }
 
   /** What the recovery waits for, if the database lacks commits or may. For any thread. */
@@ -129,12 +135,30 @@ public final class DatabaseCheck {
     if (!(choice.found() instanceof Instance found && seen instanceof Instance compared)) {
       fit.completeExceptionally(new IllegalStateException("the database cannot be used: " + seen));
     } else if (isFit(choice, compared, wanted) && takesCommits(choice)) {
-      // The next leader may first meet a former primary, and must know better.
-      term.commit(new Command.RaiseMark(found.mark().ofLastAdmission()))
-          .thenRun(() -> fit.complete(found));
+      if (found.id() == lossAcceptedOn) {
+        database
+            .giveUp(found.id(), wanted)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    choose(found, fit);
+                  } else {
+                    fit.completeExceptionally(failure);
+                  }
+                },
+                term::soon);
+      } else {
+        choose(found, fit);
+      }
     } else {
       term.after(PAUSE, () -> look(database, fit));
     }
+  }
+
+  /** The next leader may first meet a former primary, and must know better. */
+  private void choose(Instance found, CompletableFuture<Instance> fit) {
+    term.commit(new Command.RaiseMark(found.mark().ofLastAdmission()))
+        .thenRun(() -> fit.complete(found));
   }
 
   private boolean isFit(Choice choice, Instance found, CommitMark wanted) {

@@ -490,24 +490,30 @@ public final class StorageWitness {
         .thenRun(() -> LOG.log(Level.WARNING, cause.advice()));
   }
 
+  private Token aboveHeard(Token fence) {
+    Token heard = databaseCheck.highestHeard();
+    return fence.isAbove(heard) ? fence : leapFrom(heard);
+  }
+
+  /**
+   * Storage may have gone back as well, so the versions that follow must be hard to hit by chance.
+   */
+  private Token leapFrom(Token token) {
+    return skipFrom(new Token(token.value() + leaderTerm.loop().random().nextInt(RECOVERY_SKIP)));
+  }
+
   private CompletableFuture<Void> rebuild(Token highest) {
-    // Storage may have gone back as well, so the versions that follow must be hard to hit by
-    // chance.
-    Token fence =
-        skipFrom(new Token(highest.value() + leaderTerm.loop().random().nextInt(RECOVERY_SKIP)));
+    Token fence = leapFrom(highest);
     databaseCheck.hear(state.database().mark());
     boolean begun = state.hasBegun();
     boolean closedUnlessMarked = !begun && highest.value() >= CLOSED_TOKENS;
     Recovery running = new Recovery(leaderTerm, store, fence, closedUnlessMarked, databaseCheck);
     recovery = running;
-    Command reset =
-        new Command.Reset(
-            begun ? state.targetRanges() : settings.ranges(),
-            begun ? state.sharderOn() : settings.sharder(),
-            fence);
+    int ranges = begun ? state.targetRanges() : settings.ranges();
+    boolean sharder = begun ? state.sharderOn() : settings.sharder();
     return running
         .outlastEarlierLeases()
-        .thenCompose(_ -> leaderTerm.commit(reset))
+        .thenCompose(_ -> leaderTerm.commit(new Command.Reset(ranges, sharder, aboveHeard(fence))))
         .thenRun(() ->
             LOG.log(
                 Level.WARNING, "the controllers were rebuilt from storage, above token " + fence))
