@@ -20,7 +20,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache server's part in the database's history (H2 to H9). It sets the gate by the controller's
+ * A cache server's part in the database's history (H2 to H10). It sets the gate by the controller's
  * rulings, and reports what this server has acknowledged. It also looks at the database itself, so
  * that hits stop after a restore even if the controllers cannot see it. One loop only.
  */
