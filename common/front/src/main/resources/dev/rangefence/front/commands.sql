@@ -12,8 +12,8 @@ end $$;
 
 create function save(f fronted) returns void language plpgsql as $$
 begin
-  execute format('create or replace function rangefence_front.%I() returns void language sql as %L',
-    'definition_' || f.name, '--' || to_json(f));
+  perform run_ddl(format('create or replace function rangefence_front.%I() returns void language sql as %L',
+    'definition_' || f.name, '--' || to_json(f)));
 end $$;
 
 -- An expression for the key of a row, less "sql/". It is null if a part is. Each column is quoted, since
@@ -28,8 +28,8 @@ create function key_expression(f fronted, of_row text) returns text language sql
 
 create function define_trigger(f fronted) returns void language plpgsql as $$
 begin
-  execute format('create or replace function rangefence_front.%I() returns trigger language plpgsql
-      security definer set search_path from current set lock_timeout = 0 set exit_on_error = off as %L',
+  perform run_ddl(format('create or replace function rangefence_front.%I() returns trigger language plpgsql
+      security definer set search_path = rangefence_front, pg_temp set lock_timeout = 0 set exit_on_error = off as %L',
     'changed_' || f.name,
     format($body$
       declare was text; became text; done text;
@@ -52,7 +52,7 @@ begin
         return null;
       end $body$,
       key_expression(f, 'old'), key_expression(f, 'new'),
-      format('select %s, %s', key_expression(f, '($1)'), key_expression(f, '($2)')), f.name));
+      format('select %s, %s', key_expression(f, '($1)'), key_expression(f, '($2)')), f.name)));
 end $$;
 
 -- The owner of a table could make this role run its code, in a cast or a view.
@@ -71,13 +71,13 @@ begin
   for former in select tgrelid from pg_trigger join pg_class c on c.oid = tgrelid
       where tgname = trigger_name(f, 'row') and tgparentid = 0 and (tgrelid <> table_of(f)::regclass or tgdeferrable)
         and pg_has_role(relowner, 'usage') loop
-    execute format('drop trigger %I on %s', trigger_name(f, 'row'), former);
+    perform run_ddl(format('drop trigger %I on %s', trigger_name(f, 'row'), former));
   end loop;
-  execute format('create or replace trigger %I after insert or update or delete on %s
-    for each row execute function %I()', trigger_name(f, 'row'), table_of(f), 'changed_' || f.name);
+  perform run_ddl(format('create or replace trigger %I after insert or update or delete on %s
+    for each row execute function rangefence_front.%I()', trigger_name(f, 'row'), table_of(f), 'changed_' || f.name));
   perform arm_truncate(f, part, 'truncate') from unnest(array(select tree(f))) part;
-  execute format('alter table %s %s trigger %I',
-    table_of(f), case when f.paused then 'disable' else 'enable always' end, trigger_name(f, 'row'));
+  perform run_ddl(format('alter table %s %s trigger %I',
+    table_of(f), case when f.paused then 'disable' else 'enable always' end, trigger_name(f, 'row')));
 end $$;
 
 create function resume(wanted text) returns void language plpgsql set search_path from current as $$
@@ -90,7 +90,7 @@ begin
   perform suspend();
   f.paused := false;
   perform save(f), define_trigger(f), define_reader(f), arm(f), mend_signals(), shut_others_out();
-  if not has_flush() then alter table last_word enable always trigger flush; end if;
+  if not has_flush() then perform run_ddl('alter table rangefence_front.last_word enable always trigger flush'); end if;
 end $$;
 
 create function pause(wanted text) returns void language plpgsql set search_path from current as $$
@@ -98,7 +98,7 @@ declare
   f fronted := named(wanted);
 begin
   perform suspend();
-  execute format('alter table %s disable trigger %I', table_of(f), trigger_name(f, 'row'));
+  perform run_ddl(format('alter table %s disable trigger %I', table_of(f), trigger_name(f, 'row')));
   f.paused := true;
   perform save(f);
 end $$;
@@ -159,6 +159,6 @@ begin
     -- The parent first, as queries do. The order of DROP deadlocks with them.
     execute format('lock table %s', table_of(f));
   end if;
-  execute format('drop function if exists %I, %I, %I cascade',
-    'definition_' || f.name, 'changed_' || f.name, 'rows_' || f.name);
+  perform run_ddl(format('drop function if exists rangefence_front.%I, rangefence_front.%I, rangefence_front.%I cascade',
+    'definition_' || f.name, 'changed_' || f.name, 'rows_' || f.name));
 end $$;

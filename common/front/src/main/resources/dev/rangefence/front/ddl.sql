@@ -1,6 +1,19 @@
 -- The event triggers (F9). DDL that changes a fronted table's shape commits while no lease runs.
 -- They run in everybody's session, and so call nothing that a lesser role could replace.
 
+-- The user's own event triggers run with our rights here, so they must not get a search path that a lesser role
+-- has chosen. If one misses a name, this DDL, which only follows from the caller's, runs as replication does.
+create function run_ddl(ddl text) returns void language plpgsql as $$
+declare
+  was text := current_setting('session_replication_role');
+begin
+  execute ddl;
+exception when undefined_table or undefined_function or undefined_object then
+  set local session_replication_role = replica;
+  execute ddl;
+  perform set_config('session_replication_role', was, true);
+end $$;
+
 -- DETACH PARTITION CONCURRENTLY hides the partition's rows in a commit of its own, long before the
 -- command ends. It cannot run in a function, and keywords cannot be escaped, so the text of the query
 -- always has these two words. From that commit on, the catalog shows the partition as being detached.

@@ -5,7 +5,7 @@ create function uninstall() returns void language plpgsql security definer set s
 set client_min_messages = warning as $$
 begin
   if to_regnamespace('rangefence_front') is not null then raise 'rangefence_front is still in use'; end if;
-  drop schema rangefence_guard cascade;
+  perform run_ddl('drop schema rangefence_guard cascade');
 end $$;
 
 -- For replicated(). PostgreSQL hides it from plain roles, which can all see the primary's own position.

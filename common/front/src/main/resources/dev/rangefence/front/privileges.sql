@@ -9,10 +9,11 @@ begin
       object(kind, name, owner, acl) as (
         select 'schema', nspname::text, nspowner, nspacl from here
         union all
-        select case relkind when 'S' then 'sequence' else 'table' end, c.oid::regclass::text, relowner, relacl
+        select case relkind when 'S' then 'sequence' else 'table' end, format('%I.%I', nspname, relname), relowner, relacl
           from pg_class c join here on here.oid = relnamespace
         union all
-        select 'routine', p.oid::regprocedure::text, proowner, coalesce(proacl, acldefault('f', proowner))
+        select 'routine', (pg_identify_object('pg_proc'::regclass, p.oid, 0)).identity, proowner,
+            coalesce(proacl, acldefault('f', proowner))
           from pg_proc p join here on here.oid = pronamespace)
     select format('revoke %s on %s %s from %s cascade', privilege_type, kind, string_agg(name, ', '),
         case grantee when 0 then 'public' else grantee::regrole::text end)
@@ -21,6 +22,6 @@ begin
         and (grantee = 0 or privilege_type <> case kind when 'schema' then 'USAGE' else 'SELECT' end)
       group by privilege_type, kind, grantee
   loop
-    execute revocation;
+    perform run_ddl(revocation);
   end loop;
 end $$;

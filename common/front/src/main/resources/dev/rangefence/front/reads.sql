@@ -41,7 +41,7 @@ end $$;
 -- A plan for every key would lock every partition's indexes.
 create function define_reader(f fronted) returns void language plpgsql as $$
 begin
-  execute format('create or replace function rangefence_front.%I(text[], oid[]) returns text language plpgsql stable
+  perform run_ddl(format('create or replace function rangefence_front.%I(text[], oid[]) returns text language plpgsql stable
       set plan_cache_mode = %s as %L',
     'rows_' || f.name,
     case (select relkind from pg_class where oid = to_regclass(table_of(f)))
@@ -56,7 +56,7 @@ begin
         from unnest(f.value_columns) with ordinality u(part, n)),
       table_of(f),
       (select string_agg(format('t.%I = $1[%s]::%s', part, n, f.key_kinds[n]), ' and ')
-        from unnest(f.key_columns) with ordinality u(part, n))));
+        from unnest(f.key_columns) with ordinality u(part, n)))));
 end $$;
 
 -- What a name stands for under the caller's snapshot: the table, and then all whose rows a query of it shows.

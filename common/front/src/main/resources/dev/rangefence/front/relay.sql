@@ -64,16 +64,12 @@ begin
 exception when sqlstate 'RF999' or lock_not_available then null;
 end $$;
 
--- If the guard lacks the rights to keep the record, the user's own event triggers see this DDL. They may count on
--- the usual search path.
+-- If the guard lacks the rights to keep the record, the user's own event triggers see this DDL.
 create function record_opening(opening jsonb) returns void language plpgsql set search_path from current as $$
-declare
-  ddl text := ddl_to_record(opening);
 begin
   insert into next_opening values (opening);
 exception when others then
-  set local search_path to default;
-  execute ddl;
+  perform run_ddl(ddl_to_record(opening));
 end $$;
 
 -- The state's lock is held until the commit, so whoever has it next finds the state with its record.

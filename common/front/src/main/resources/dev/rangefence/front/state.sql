@@ -17,6 +17,13 @@ create unlogged table opened_here(state bigint, cluster bigint, shape bigint, tr
 create unlogged table no_rows(id int);
 create index tripwire on no_rows(id);
 
+-- The user's own event triggers see our DDL, and may count on the usual search path.
+create function run_ddl(ddl text) returns void language plpgsql set search_path from current as $$
+begin
+  set local search_path to default;
+  execute ddl;
+end $$;
+
 -- Makes the sequences by which writers and the relay signal to each other:
 --
 --   heartbeat    the second at which the relay last found that drops work
@@ -34,9 +41,11 @@ begin
       || array(select 'receipt_' || generate_series(0, 63)) loop
     dumpers := (select string_agg(grantee::regrole::text, ', ') from pg_class, aclexplode(relacl)
       where oid = to_regclass('rangefence_front.' || signal) and privilege_type = 'SELECT' and grantee <> 0);
-    execute format('drop sequence if exists rangefence_front.%1$I;
-      create unlogged sequence rangefence_front.%1$I minvalue -9223372036854775808', signal);
-    if dumpers is not null then execute format('grant select on rangefence_front.%I to %s', signal, dumpers); end if;
+    perform run_ddl(format('drop sequence if exists rangefence_front.%1$I;
+      create unlogged sequence rangefence_front.%1$I minvalue -9223372036854775808', signal));
+    if dumpers is not null then
+      perform run_ddl(format('grant select on rangefence_front.%I to %s', signal, dumpers));
+    end if;
   end loop;
 end $$;
 select make_signals();

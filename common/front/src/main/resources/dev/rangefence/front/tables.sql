@@ -92,9 +92,9 @@ declare
       and starts_with(tgname, 'rangefence_')),
     trigger_name(f, kind));
 begin
-  execute format('create or replace trigger %I before truncate on %s execute function rangefence_front.%I()',
-    called, part, 'changed_' || f.name);
-  execute format('alter table only %s enable always trigger %I', part, called);
+  perform run_ddl(format('create or replace trigger %I before truncate on %s execute function rangefence_front.%I()',
+    called, part, 'changed_' || f.name));
+  perform run_ddl(format('alter table only %s enable always trigger %I', part, called));
 end $$;
 
 -- Why the table cannot be fronted as it is, or null.

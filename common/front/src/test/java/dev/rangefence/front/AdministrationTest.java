@@ -27,6 +27,20 @@ final class AdministrationTest extends Stage {
   }
 
   @Test
+  @ExpectedToFail("it locks our objects and then a later table, and a writer does the opposite")
+  void reassignOwnedDoesNotDeadlockWithAWriter() throws Exception {
+    owner.run("create table later(id int)");
+    admin.add("later", "later", List.of("id"), List.of());
+    owner.run("begin; lock later in row exclusive mode"); // As each write first does.
+    CompletableFuture<Void> reassign =
+        begin(login("rangefence"), "begin; reassign owned by owner to writer; rollback");
+    await("exists (select from pg_locks where not granted)");
+    CompletableFuture<Void> commit = begin(owner, "insert into later values (1); commit");
+    CompletableFuture.allOf(reassign, commit).join();
+    assertThat(read("later/1")).contains("1");
+  }
+
+  @Test
   void setupHandsOverOnlyToTheOwnerOfTheTables() throws Exception {
     assertThatThrownBy(() -> superuser.run(Schemas.guardFor("writer")))
         .hasMessageContaining("writer does not own public.grants");

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The relay opens a generation with DDL, which the guard keeps from the user's event triggers. */
 final class UsersEventTriggersTest extends Stage {
@@ -72,6 +74,38 @@ final class UsersEventTriggersTest extends Stage {
     weakenTheGuard();
     reopenUnder("insert into ddl_log values (tg_tag)", "enable always");
     assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  @Test
+  void soItDoesInEachCommand() throws Exception {
+    reopenUnder("insert into ddl_log values (tg_tag)", "enable");
+    admin.add("names", "grants", List.of("grantee"), List.of());
+    admin.pause("acl");
+    admin.resume("acl");
+    reopen();
+    assertThat(write(owner, WRITE)).containsExactly("acl/1", "names/alice");
+    admin.remove("names");
+    admin.remove("acl");
+    assertThat(owner.text("select 1 from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
+    assertThat(owner.text("select 1 from ddl_log where tag = 'CREATE TRIGGER'")).isPresent();
+  }
+
+  @Test
+  void itKeepsNoNewPartitionFromItsTriggers() throws Exception {
+    owner.run("create table parts(id int) partition by list (id)");
+    admin.add("parts", "parts", List.of("id"), List.of());
+    reopenUnder("insert into ddl_log values (tg_tag)", "enable");
+    owner.run("create table rest partition of parts default");
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl", "parts");
+  }
+
+  @Test
+  @ExpectedToFail("setup makes its objects under a search path of its own")
+  void itFindsItsTableInSetupToo() throws Exception {
+    reopenUnder("insert into ddl_log values (tg_tag)", "enable");
+    setUp();
+    assertThat(admin.status().tables()).hasSize(1);
   }
 
   @Test
