@@ -1,6 +1,6 @@
 # A subscription or a refresh lost fronted keys, which stayed stale
 
-Status: fixed, but for the wait for the disk. Tests: `RestrictedWritersTest`.
+Status: fixed. Tests: `RestrictedWritersTest`.
 
 An independent test had a subscription on PostgreSQL 18 write a superuser's partition, and then revoke a grant. The grant was served for good. So was one that a materialized view's query had deleted.
 In other orders the subscription failed at each try, and 40,000 rows filled the table of locks.
@@ -20,4 +20,9 @@ A function's `SET` clause takes back only its own setting, which a test shows. A
 
 The cost is a cursor and a subtransaction without an id for each key.
 
-Still open: our `synchronous_commit = local` is taken back too, and nothing of ours runs at such a commit. If it is asynchronous, a crash can lose it while a lease still shows it. `itsCommitWaitsForTheDisk` is expected to fail.
+## A commit that a crash had lost was read
+
+Our `synchronous_commit = local` is taken back too, and nothing of ours runs at such a commit. Two independent tests crashed the database and then read the lost commit.
+
+Such a writer now sets a sequence, for good. The probe then treats the primary's disk as [it treats a standby](a-lost-commit-is-still-read.md): a value is kept only once the log is flushed as far as it was written at the first fill.
+In such a database a key may take more misses. If nothing commits, PostgreSQL may take 15 s to flush.

@@ -81,6 +81,15 @@ begin
   end if;
 end $$;
 
+-- Where the log's last record ends. The position of the next may be past the header of an empty page.
+create function inserted() returns bigint language plpgsql as $$
+declare
+  place bigint := pg_current_wal_insert_lsn() - '0/0';
+begin
+  return place - case when place % pg_size_bytes(current_setting('wal_segment_size')) = 40 then 40
+    when place % current_setting('wal_block_size')::int = 24 then 24 else 0 end;
+end $$;
+
 -- For each key, the generation in which a value may be kept that a LATER statement reads, or 0.
 -- The commits that made such a value are in the log before the position "written".
 create function probe(keys text[], out keepable bigint[], out written bigint, out replicated bigint)
@@ -88,6 +97,7 @@ language plpgsql set search_path from current as $$
 declare
   generation bigint;
   secret bigint;
+  may_be_unflushed boolean;
 begin
   keepable := array_fill(0, array[cardinality(keys)]);
   begin
@@ -97,9 +107,14 @@ begin
     for n in 1 .. cardinality(keys) loop
       if pg_try_advisory_xact_lock(intent(convert_to(keys[n], 'UTF8'), secret)) then keepable[n] := generation; end if;
     end loop;
+    may_be_unflushed := pg_sequence_last_value('unflushed') is not null;
     raise sqlstate 'RF999';
   exception when sqlstate 'RF999' or lock_not_available then
     written := pg_current_wal_flush_lsn() - '0/0';
     replicated := coalesce(replicated(), 0);
+    if may_be_unflushed then -- The primary's own disk then counts as a standby.
+      replicated := least(replicated, written);
+      written := inserted();
+    end if;
   end;
 end $$;

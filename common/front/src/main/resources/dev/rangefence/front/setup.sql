@@ -79,7 +79,10 @@ select string_agg(c.oid::regclass::text, ', ' order by d ->> 'name') into tables
   from unnest(definitions) d join pg_class c on c.relkind in ('r', 'p')
     and c.oid = to_regclass(format('%%I.%%I', d ->> 'schema_name', d ->> 'table_name'));
 -- A user's event trigger may write a fronted table between the drops. It must queue nothing, and adopt() covers it.
-perform set_config('rangefence_front.list', ',', true);
+if exists (select from pg_constraint where conname = 'flush' and connamespace = to_regnamespace('rangefence_front')) then
+  set constraints rangefence_front.flush immediate;
+end if;
+perform set_config('rangefence_front.list', ',', true), set_config('rangefence_front.waited', '-1', true);
 for attempt in 1 .. 25 loop
   begin
     set local lock_timeout = '200ms';
@@ -104,7 +107,7 @@ for attempt in 1 .. 25 loop
   end;
 end loop;
 set local lock_timeout = '5s';
-perform set_config('rangefence_front.list', '', true);
+perform set_config('rangefence_front.list', '', true), set_config('rangefence_front.waited', '', true);
 
 execute format('create schema rangefence_front authorization %%I', fronting);
 perform set_config('role', fronting, true);

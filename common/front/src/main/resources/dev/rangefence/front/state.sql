@@ -10,6 +10,9 @@ create sequence state minvalue -9223372036854775808;
 -- It hides the keys in the locks, which every user can see.
 create sequence secret;
 
+-- It is set for good once a writer could not be made to wait for the disk.
+create sequence unflushed;
+
 -- The last generation that was opened. A crash or a promotion, which may lose commits, empties it.
 create unlogged table opened_here(state bigint, cluster bigint, shape bigint, tripwire oid);
 
@@ -41,10 +44,10 @@ begin
       || array(select 'receipt_' || generate_series(0, 63)) loop
     dumpers := (select string_agg(grantee::regrole::text, ', ') from pg_class, aclexplode(relacl)
       where oid = to_regclass('rangefence_front.' || signal) and privilege_type = 'SELECT' and grantee <> 0);
-    perform run_ddl(format('drop sequence if exists rangefence_front.%1$I;
+    perform rangefence_front.run_ddl(format('drop sequence if exists rangefence_front.%1$I;
       create unlogged sequence rangefence_front.%1$I minvalue -9223372036854775808', signal));
     if dumpers is not null then
-      perform run_ddl(format('grant select on rangefence_front.%I to %s', signal, dumpers));
+      perform rangefence_front.run_ddl(format('grant select on rangefence_front.%I to %s', signal, dumpers));
     end if;
   end loop;
 end $$;

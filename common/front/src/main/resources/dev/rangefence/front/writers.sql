@@ -43,6 +43,9 @@ begin
   -- No longer key can be read.
   if key is null or length(key) > 508 or strpos(list, ',' || item || ',') > 0 then return; end if;
   if is_restricted() then
+    if current_setting('synchronous_commit') = 'off' and pg_sequence_last_value('unflushed') is null then
+      done := setval('unflushed', 1);
+    end if;
     if tally('intents') <= 32 then -- The count may have been taken back.
       done := set_config('rangefence_front.intents', count(*)::text, true) from pg_locks
         where pid = pg_backend_pid() and locktype = 'advisory' and mode = 'ShareLock';

@@ -3,12 +3,12 @@ package dev.rangefence.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.store.FrontedStore.Filled;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A security-restricted operation may defer no trigger, and its settings are taken back. */
 final class RestrictedWritersTest extends Stage {
@@ -64,11 +64,22 @@ final class RestrictedWritersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("our setting is taken back too, and none of our code runs at the commit")
-  void itsCommitWaitsForTheDisk() throws Exception {
+  void itsValueWaitsForTheDiskIfItsCommitDoesNot() throws Exception {
     sweepBy(DELETE);
-    write(owner, "set synchronous_commit = off; begin" + REFRESH + "set constraints all immediate");
-    assertThat(owner.text("show synchronous_commit")).contains("local");
+    write(owner, "set synchronous_commit = off; begin" + REFRESH);
+    long beforeTheCommit = position("insert");
+    owner.run("commit");
+    Filled first = fill("acl/2");
+    assertThat(first.written()).isGreaterThan(beforeTheCommit);
+    assertThat(first.replicated()).isLessThanOrEqualTo(position("flush"));
+
+    superuser.run("select pg_switch_wal()");
+    assertThat(fill("acl/2").replicated()).isGreaterThanOrEqualTo(first.written());
+  }
+
+  private long position(String kind) throws SQLException {
+    return Long.parseLong(
+        owner.text("select pg_current_wal_%s_lsn() - '0/0'".formatted(kind)).orElseThrow());
   }
 
   /** From PostgreSQL 16 on, only the rows of the lesser owner's table are applied in that way. */

@@ -52,7 +52,7 @@ final class UsersEventTriggersTest extends Stage {
 
   @Test
   void setupRunsBesideOneThatWritesAFrontedTable() throws Exception {
-    reopenUnder("insert into public.grants values (3)", "enable");
+    reopenUnder("insert into public.grants select generate_series(3, 30)", "enable");
     superuser.run(Schemas.guardFor("owner"));
     sit(CLUSTER);
     reopen();
