@@ -12,4 +12,5 @@ To raise an error would not do, since this restore ignores errors. To drop the p
 ## What no fix can reach
 
 The role can plant a function with the very name of ours, `hand_over()` included. Our `CREATE FUNCTION` then fails, and the restore itself calls the planted one, or makes it an event trigger. None of our code runs first, whatever the dump holds.
+An independent test showed it with `uptime()`, which a restore with owners gives to the superuser before we look, and with a view named `on_restore`, which keeps `hand_over()` from running.
 Any dump with a superuser's trigger has this weakness. A restore that stops at its first error is safe. `norDoesARestoreTakeItsFunctionForOurs` is expected to fail.

@@ -59,7 +59,7 @@ final class Relay implements AutoCloseable {
 
   private void sit() throws SQLException, InterruptedException {
     ClusterId cluster = owners.cluster();
-    Seat seat = new Seat(session, owners);
+    Seat seat = new Seat(session, owners, cluster);
     while (cluster != null && cluster.equals(owners.cluster())) {
       // The database frees the seat of a process that is paused or cut off.
       session.run("set idle_session_timeout = '1500ms'");

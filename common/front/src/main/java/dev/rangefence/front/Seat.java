@@ -1,5 +1,6 @@
 package dev.rangefence.front;
 
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.FrontedStore.Owners;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -16,6 +17,10 @@ final class Seat {
           + Owners.TAKES_NO_DROPS
           + "'";
 
+  /** Another cluster's relay is left alone. */
+  private static final String IS_CUT_OFF =
+      "select 1 " + CUT_OFF_RELAY + " and rangefence_front.opened('cluster') = ?";
+
   /** The lock lasts until this session sits, so no other server that is cut off slips in. */
   private static final String REPLACE =
       """
@@ -29,13 +34,15 @@ final class Seat {
 
   private final Session session;
   private final Owners owners;
+  private final ClusterId cluster;
 
   /** Asked for after the relay was seen to be cut off. */
   private @Nullable CompletableFuture<Optional<String>> ownTrouble;
 
-  Seat(Session session, Owners owners) {
+  Seat(Session session, Owners owners, ClusterId cluster) {
     this.session = session;
     this.owners = owners;
+    this.cluster = cluster;
   }
 
   /** Whether this session is now the relay. */
@@ -51,7 +58,7 @@ final class Seat {
   private boolean wouldDoBetter() throws SQLException {
     CompletableFuture<Optional<String>> asked = ownTrouble;
     ownTrouble = null;
-    if (session.text("select 1 " + CUT_OFF_RELAY).isEmpty()) {
+    if (session.text(IS_CUT_OFF, cluster.random()).isEmpty()) {
       return false;
     } else if (asked != null && asked.isDone()) {
       return asked.resultNow().isEmpty();

@@ -69,6 +69,13 @@ final class RelaysTest extends Stage {
   }
 
   @Test
+  void soDoesAServerOfAnotherCluster() throws Exception {
+    relay.run("select rangefence_front.tend(78, null)");
+    relay.run("select rangefence_front.tend(78, ?)", CUT_OFF);
+    assertThat(relayBeside(Optional.empty())).isEqualTo("cache-1");
+  }
+
+  @Test
   void aRelayKeepsTheSeatOnceTheCutHasHealed() throws Exception {
     report(CUT_OFF);
     report(null);
