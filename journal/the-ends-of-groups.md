@@ -44,9 +44,9 @@ A group that ends without a leader has no ancestry to give. Its end is the plan'
 
 ## What is left
 
-- A group that 0.4.0 ended has no end, so its replicas are set aside unexamined.
+- A group that 0.4.0 ended has no end, and later got [a stand-in](bugs/a-group-without-an-end.md).
 - Only the group that the directory names is asked for a hand-over. If it had just passed the tablet to a third group, which fell silent before placement heard of that, another history's claim passes until the third answers.
-- A replica is examined only once its group has ended. A lone replica of a group that the plan has, without tablets or a leader, waits for `gone-after`.
+- A lone replica of a group that the plan has, without tablets or a leader, waited for `gone-after`. [It no longer does](bugs/a-keyless-group-hides-a-rollback.md).
 
 ## Tests
 

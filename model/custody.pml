@@ -8,6 +8,9 @@
  * go back to it. A log is the last index of each of its eras, and separately the set of its writes,
  * which no rule may look at.
  *
+ * With FORMER, release 0.4.0 retires the groups, and the controllers' log stands in for their ends.
+ * That shows a rollback only if the keeper has heard of an entry that it lost.
+ *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
@@ -18,13 +21,14 @@
 #define RETIRED 2             /* it gave its data to other groups, in the era that it is in */
 #define ENDED 3               /* the plan gave it up, since it had no data and did not answer */
 
-typedef History { byte stage[2], era[2], index[2], ends[2 * ERAS], writes[2] };
+typedef History { byte stage[2], era[2], index[2], ends[2 * ERAS], writes[2], log[ERAS] };
 History now, copy;
 
 byte markEra[2], markIndex[2], kept[2];   /* the keeper's disk */
+byte sinceEra, sinceIndex;                /* the last that it heard of the controllers' log */
 bool open[2];
 byte eras = 1, written;
-bool away, copied, wentBack, halted;
+bool away, copied, wentBack, halted, logged, loggedSinceCopy;
 
 #define hasMark(g) (markIndex[g] <= now.ends[g * ERAS + markEra[g]])
 #define livesOn(g) ((kept[g] & now.writes[g]) == kept[g])
@@ -53,8 +57,16 @@ bool away, copied, wentBack, halted;
 #define endCovers(g) true
 #elif defined(BUG_END_HAS_ONLY_ITS_LAST_ENTRY)
 #define endCovers(g) (markEra[g] < now.era[g] || hasMark(g))
+#elif defined(FORMER)
+#define endCovers(g) (sinceIndex <= now.log[sinceEra])
 #else
 #define endCovers(g) hasMark(g)
+#endif
+
+#ifdef FORMER
+#define canBeSeen(g) (now.stage[g] <= PLANNED || loggedSinceCopy)
+#else
+#define canBeSeen(g) true
 #endif
 
 inline assign(to, from) {
@@ -63,6 +75,7 @@ inline assign(to, from) {
     to.index[i] = from.index[i]; to.writes[i] = from.writes[i]
   };
   for (i : 0 .. 2 * ERAS - 1) { to.ends[i] = from.ends[i] };
+  for (i : 0 .. ERAS - 1) { to.log[i] = from.log[i] };
   i = 0
 }
 
@@ -94,6 +107,12 @@ end:
   :: d_step { now.stage[g] == PLANNED && !halted -> now.stage[g] = RETIRED }
   :: d_step { now.stage[g] == PLANNED && now.writes[g] == 0 && !halted -> now.stage[g] = ENDED }
   :: d_step { !copied -> assign(copy, now); copied = true }
+#ifdef FORMER
+  :: d_step {
+       !logged && !away -> logged = true; loggedSinceCopy = copied;
+       sinceEra = now.era[0]; now.log[sinceEra]++; sinceIndex = now.log[sinceEra]
+     }
+#endif
   :: away = true
   :: d_step { eras < ERAS -> leap() }     /* all crash, and resume without a leader */
   :: d_step { copied && away && !wentBack && eras < ERAS -> assign(now, copy); leap(); wentBack = true }
@@ -106,9 +125,12 @@ end:
 #ifdef BUG_UNKNOWN_GROUP_IGNORED
        :: now.stage[g] == UNKNOWN -> skip
 #endif
+#ifdef BUG_KEYLESS_GROUP_UNEXAMINED
+       :: now.stage[g] == PLANNED && now.writes[g] == 0 -> skip
+#endif
        :: else -> halted = true; assert(wentBack)
        fi;
-       assert(halted || livesOn(g))
+       assert(halted || livesOn(g) || !canBeSeen(g))
      }
   od
 }

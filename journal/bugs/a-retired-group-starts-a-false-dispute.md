@@ -16,7 +16,7 @@ The record of the retirement went with the controllers. `Reconciler.finish` ende
 A node that joined after a snapshot looked just the same, so ending the higher ids would have traded an outage for stale reads.
 The storage nodes now keep [the end of every group](../the-ends-of-groups.md), and a recovery ends just those groups. It no longer ends a lower id unseen either.
 
-A group that 0.4.0 ended has no such record, and still causes the stop.
+A group that 0.4.0 ended has no such record. It later got [a stand-in](a-group-without-an-end.md).
 
 ## Test
 

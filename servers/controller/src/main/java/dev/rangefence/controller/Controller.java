@@ -36,6 +36,7 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.Witnesses;
+import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -187,6 +188,13 @@ public final class Controller {
     return replica.leading() && state.halt() == null && state.vouchedTerm() == applied.term()
         ? new ControllerLog(applied.term(), applied.index())
         : ControllerLog.NONE;
+  }
+
+  /** See {@link dev.rangefence.placement.PlacementGate#controllersLog}. For any thread. */
+  public CompletableFuture<Ancestry> ancestry() {
+    return replica.status().trouble() == null
+        ? replica.ancestry()
+        : CompletableFuture.failedFuture(new IllegalStateException("catching up"));
   }
 
   /** This replica's range map. For any thread. */

@@ -79,7 +79,7 @@ public final class ControllerNode implements RunningNode {
                 loop)
             .join();
     nodes.follow(controller::witnessState);
-    nodes.exchangeWith(controller::exchangeLog);
+    nodes.exchangeWith(controller::exchangeLog, controller::ancestry);
     this.placement =
         placementSettings == null
             ? null

@@ -37,6 +37,7 @@ final class AdoptionPlanner {
       if (reports.hasLostItsMajority(group)
           && !plan.routesTo(group.id())
           && !isRival(plan, group.id())
+          && !plan.suspects(group.id())
           && reports.isAtRest()) {
         decisions.add(new EndGroup(group.id()));
       }
@@ -63,10 +64,12 @@ final class AdoptionPlanner {
     List<String> voters = lead.report().voterNames();
     if (lead.hasRetired()) {
       long term = reports.replica(lead.node(), id).orElseThrow().term();
+      Fate.Kind fate =
+          reports.ends.areGathered() && reports.ends.known.has(id)
+              ? Fate.Kind.RETIRED
+              : Fate.Kind.NONE;
       return reports.ends.isKept(id, lead)
-          ? List.of(
-              Decision.Witnessed.of(new Fate(id, Fate.Kind.RETIRED, term).asMark()),
-              new EndGroup(id))
+          ? List.of(Decision.Witnessed.of(new Fate(id, fate, term).asMark()), new EndGroup(id))
           : List.of();
     } else if (planned == null
         ? new HandOvers(reports).awaitsFormerOwner(id, lead)

@@ -10,6 +10,7 @@ import dev.rangefence.placement.NodeReports.Lead;
 import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupEnd;
+import dev.rangefence.store.directory.GroupEnds;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.NodeMessage.GetHoldings;
 import dev.rangefence.store.directory.NodeMessage.Holdings;
@@ -122,7 +123,9 @@ final class Disputes {
   void noteEnding(int group) {
     Fate fate = plan.fateOf(group);
     GroupMark last = plan.markOf(group);
-    if (plan.groups.containsKey(group) && !reports.everyLead().containsKey(group)) {
+    if (plan.groups.containsKey(group)
+        && !reports.everyLead().containsKey(group)
+        && !reports.ends.known.haveOnlyAStandIn(group)) {
       GroupEnd.Era era =
           new GroupEnd.Era(last.term() - Boot.SMALLEST_LEAP, last.term(), last.index());
       reports.ends.known.addAll(List.of(new GroupEnd(group, List.of(era))));
@@ -132,26 +135,34 @@ final class Disputes {
 
   /**
    * Whether the cluster may go on without a replica of an ended group, which has this entry. An
-   * entry that the group lacked at its end starts a dispute.
+   * entry that the group lacked at its end starts a dispute. A node asks twice: with its replica's
+   * entry, and then with its entry of the controllers' log, for the stand-in.
    */
-  boolean maySetAside(GroupMark acknowledged) {
-    Fate fate = plan.fateOf(acknowledged.group());
-    if (!plan.ended.contains(fate.group())) {
+  boolean maySetAside(GroupMark entry) {
+    int group = Math.abs(entry.group());
+    Fate fate = plan.fateOf(group);
+    GroupEnds ends = reports.ends.known;
+    if (!plan.ended.contains(group)) {
       return false;
-    } else if (isWaived(fate) || reports.ends.known.cover(acknowledged)) {
+    } else if (isWaived(fate)) {
       return true;
-    } else if (reports.hasEveryPosition() && reports.ends.areGathered()) {
+    } else if (ends.haveOnlyAStandIn(group)) {
+      if (!ends.bypass(entry)) {
+        return true;
+      }
+      record(fate.then(Fate.Kind.OUTLIVED));
+    } else if (entry.group() < 0 ? ends.has(group) : ends.cover(entry)) {
+      return true;
+    } else if (!reports.ends.wasNeverKept(group)
+        && reports.hasEveryPosition()
+        && reports.ends.areGathered()) {
       record(fate.then(Fate.Kind.OUTLIVED));
     }
     return false;
   }
 
-  /**
-   * Nothing is on record of a group that a recovery gave up unheard, or an earlier release ended.
-   */
   private boolean isWaived(Fate fate) {
-    return fate.kind() == Fate.Kind.DISOWNED
-        || (fate.kind() == Fate.Kind.NONE && !reports.ends.known.has(fate.group()));
+    return fate.kind() == Fate.Kind.DISOWNED;
   }
 
   /** Says that this cluster starts without any keys. */

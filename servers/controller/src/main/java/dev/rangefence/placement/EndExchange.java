@@ -1,6 +1,9 @@
 package dev.rangefence.placement;
 
 import dev.rangefence.placement.NodeReports.Lead;
+import dev.rangefence.raft.admission.Ancestry;
+import dev.rangefence.store.directory.Fate;
+import dev.rangefence.store.directory.GroupEnd;
 import dev.rangefence.store.directory.GroupEnds;
 import dev.rangefence.store.directory.PlacementMessage.Ends;
 import java.util.List;
@@ -35,14 +38,39 @@ final class EndExchange {
     digests.remove(node);
   }
 
+  boolean areKeptBy(String node) {
+    return digests.containsKey(node);
+  }
+
+  /** Whether the group has no end, and none is still to be heard of. */
+  boolean wasNeverKept(int group) {
+    Fate.Kind fate = reports.plan.fateOf(group).kind();
+    return !known.has(group)
+        && (fate == Fate.Kind.NONE || (fate == Fate.Kind.RETIRED && areGathered()));
+  }
+
+  /** The ended groups that need a stand-in for their end. */
+  List<Integer> missing() {
+    return reports.plan.ended.stream().filter(id -> !known.knowOf(id) && wasNeverKept(id)).toList();
+  }
+
+  void standIn(List<Integer> groups, Ancestry controllersLog) {
+    List<GroupEnd.Era> eras = controllersLog.eras(GroupEnd.Era::new);
+    known.addAll(
+        groups.stream()
+            .filter(id -> !known.knowOf(id))
+            .map(id -> new GroupEnd(-id, eras))
+            .toList());
+  }
+
   /** Whether the leaders of the plan's groups have said what they know. */
   boolean areGathered() {
-    return reports.plannedLeads().stream().map(Lead::node).allMatch(digests::containsKey);
+    return reports.plannedLeads().stream().map(Lead::node).allMatch(this::areKeptBy);
   }
 
   /** Whether those leaders have the end of a retired group, as far as their releases keep any. */
   boolean isKept(int group, Lead retired) {
-    if (!digests.containsKey(retired.node())) {
+    if (!areKeptBy(retired.node())) {
       return reports.hasHeardForARound();
     }
     long all = known.digest();

@@ -1,8 +1,10 @@
 package dev.rangefence.placement;
 
 import dev.rangefence.core.link.Peer;
+import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
+import java.util.concurrent.CompletableFuture;
 
 /** What placement must ask of the controllers beside it. It calls from its own loop. */
 public interface PlacementGate {
@@ -11,6 +13,9 @@ public interface PlacementGate {
 
   /** Hears what a storage node remembers, and says what it is to remember now (G9). */
   ControllerLog exchange(ControllerLog remembered);
+
+  /** That of the controllers' own log. It fails while this controller is catching up. */
+  CompletableFuture<Ancestry> controllersLog();
 
   /** Whether an empty plan means a new cluster. If not, empty tablets would hide lost data. */
   boolean storageIsNew();

@@ -62,6 +62,7 @@ final class PlacementLeader {
   final WitnessRequests witnesses;
   final Reconciler reconciler;
   final Disputes disputes;
+  private final KeylessGroups keylessGroups;
   private final Plan plan;
   private final Replica<Decision, Boolean> replica;
   private final Loop loop;
@@ -104,6 +105,7 @@ final class PlacementLeader {
                     : replica.submit(decision).thenApply(Outcome.Applied.class::isInstance));
     this.reconciler = new Reconciler(this, loop.clock(), initialNodes);
     this.disputes = new Disputes(this, loop.clock());
+    this.keylessGroups = new KeylessGroups(this, loop);
     this.probes = new NodeProbes(network, loop, reports);
     this.brake = new TransferBrake(loop.clock());
     this.ticker = loop.every(TICK, this::tick);
@@ -337,9 +339,19 @@ final class PlacementLeader {
       if (gate.startsEmpty()) {
         disputes.awaitPredecessor();
       }
+      standInForMissingEnds();
       Set<Integer> leftAlone = new TreeSet<>(disputes.review());
+      keylessGroups.review();
       leftAlone.addAll(busy);
       planAround(leftAlone);
+    }
+  }
+
+  /** It first hears the nodes' stand-ins, or each leader would add its own. */
+  private void standInForMissingEnds() {
+    List<Integer> groups = reports.ends.missing();
+    if (!groups.isEmpty() && reports.hasHeardForARound()) {
+      gate.controllersLog().thenAcceptAsync(log -> reports.ends.standIn(groups, log), loop);
     }
   }
 

@@ -129,6 +129,18 @@ final class Plan implements StateMachine<Decision, Boolean> {
     return Fate.of(markOf(-group));
   }
 
+  /**
+   * See {@link KeylessGroups}. Marks only rise, so this is kept as a count in the promise of the
+   * fate's mark, which is odd while the suspicion stands.
+   */
+  boolean suspects(int group) {
+    return groups.containsKey(group) && markOf(-group).promisedTerm() % 2 == 1;
+  }
+
+  Decision toggleSuspicion(int group) {
+    return Decision.Witnessed.of(GroupMark.promise(-group, markOf(-group).promisedTerm() + 1));
+  }
+
   Predecessor predecessor() {
     return Predecessor.of(markOf(Predecessor.GROUP));
   }
@@ -139,12 +151,13 @@ final class Plan implements StateMachine<Decision, Boolean> {
         marks.headMap(0, false).descendingMap().values().stream()
             .map(Fate::of)
             .filter(fate ->
-                switch (fate.kind()) {
-                  case STRANGER -> !knows(fate.group());
-                  case RIVAL -> !ended.contains(fate.group());
-                  case OUTLIVED -> true;
-                  case NONE, GIVEN_UP, RETIRED, ABANDONED, DISOWNED -> false;
-                })
+                suspects(fate.group())
+                    || switch (fate.kind()) {
+                      case STRANGER -> !knows(fate.group());
+                      case RIVAL -> !ended.contains(fate.group());
+                      case OUTLIVED -> true;
+                      case NONE, GIVEN_UP, RETIRED, ABANDONED, DISOWNED -> false;
+                    })
             .toList();
     Predecessor older = predecessor();
     return new Dispute(contested, older.standing() == Predecessor.Standing.HEARD ? older : null);

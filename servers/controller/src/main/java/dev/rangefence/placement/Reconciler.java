@@ -6,8 +6,8 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.placement.NodeReports.Lead;
 import dev.rangefence.placement.Step.Send;
+import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.store.directory.Fate;
-import dev.rangefence.store.directory.GroupEnd;
 import dev.rangefence.store.directory.GroupLife;
 import dev.rangefence.store.directory.NodeMessage.GetHoldings;
 import dev.rangefence.store.directory.NodeMessage.GetVoters;
@@ -271,6 +271,11 @@ final class Reconciler {
     namedInDoubt.stream()
         .filter(id -> !heard.contains(id))
         .forEach(id -> leader.disputes.record(new Fate(id, Fate.Kind.GIVEN_UP)));
+    // A later leader must wait to hear these ends, and not take them for missing.
+    IntStream.range(1, next)
+        .filter(id -> reports.ends.known.has(id) && !heard.contains(id))
+        .filter(id -> !namedInDoubt.contains(id))
+        .forEach(id -> leader.disputes.record(new Fate(id, Fate.Kind.RETIRED)));
     List<Integer> kept =
         IntStream.range(1, next)
             .filter(id -> heard.contains(id) || staysUnknown(id))
@@ -279,18 +284,19 @@ final class Reconciler {
     return leader
         .decide(new Decision.KeepOnly(kept, next))
         .thenCompose(_ -> leader.decide(new Decision.EndGroup(next - 1)))
+        .thenRun(() -> reports.ends.standIn(reports.ends.missing(), Ancestry.NONE))
         .thenCompose(_ -> leader.decide(new Decision.Learn(routes)));
   }
 
   private boolean staysUnknown(int id) {
-    return !wentOnInDoubt && !plan.knows(id) && !reports.ends.known.has(id);
+    return !wentOnInDoubt && !plan.knows(id) && !reports.ends.known.knowOf(id);
   }
 
   private int nextGroup() {
     int highest =
         Stream.concat(
                 reports.holders().keySet().stream(),
-                reports.ends.known.all().stream().map(GroupEnd::group))
+                reports.ends.known.all().stream().map(end -> Math.abs(end.group())))
             .reduce(plan.nextGroup() - 1, Math::max);
     return highest + 1 + SKIPPED_GROUP_IDS;
   }

@@ -15,10 +15,8 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 
 /**
  * Remembers, on disk, how far the controllers' log has gone, and reminds each of them (G9). It
@@ -32,6 +30,8 @@ final class ControllerLogWitness {
   private static final Codec<ControllerLog> CODEC = Codec.of(ControllerLog.class);
 
   private final CheckedFile<ControllerLog> file;
+  private final AwaySince away;
+  private final StorageServer server;
   private final Loop loop;
   private final Executor disk;
   private final Caller<PlacementMessage> caller;
@@ -41,9 +41,7 @@ final class ControllerLogWitness {
   private boolean storing;
   private volatile boolean closed;
 
-  /** {@code controllers} is asked on {@code loop}. */
-  ControllerLogWitness(
-      Path folder, Network network, Loop loop, Executor disk, Supplier<List<Address>> controllers)
+  ControllerLogWitness(Path folder, Network network, Loop loop, Executor disk, StorageServer server)
       throws IOException {
     this.file = new CheckedFile<>(folder.resolve("controller-log"), CODEC);
     this.loop = loop;
@@ -51,7 +49,11 @@ final class ControllerLogWitness {
     this.caller = new Caller<>(network, PlacementMessage.PROTOCOL, loop);
     stored = read(file);
     known = stored;
-    timer = loop.every(PAUSE, () -> controllers.get().forEach(this::remind));
+    this.server = server;
+    away = new AwaySince(folder, disk);
+    away.update(known, false);
+    server.dateAbsencesBy(away::entry);
+    timer = loop.every(PAUSE, () -> server.controllers().forEach(this::remind));
   }
 
   /** Call it before {@code disk} is shut down, and not on the loop. */
@@ -61,7 +63,7 @@ final class ControllerLogWitness {
     CompletableFuture.runAsync(caller::close, loop).join();
   }
 
-  private static ControllerLog read(CheckedFile<ControllerLog> file) throws IOException {
+  static ControllerLog read(CheckedFile<ControllerLog> file) throws IOException {
     try {
       return file.read().orElse(ControllerLog.NONE);
     } catch (DamagedException e) {
@@ -76,7 +78,11 @@ final class ControllerLogWitness {
     caller
         .call(controller, known, TIMEOUT)
         .thenAccept(reply -> {
-          if (reply instanceof ControllerLog latest && !latest.equals(ControllerLog.NONE)) {
+          if (reply instanceof ControllerLog latest
+              && !latest.equals(ControllerLog.NONE)
+              && !closed) {
+            away.update(
+                known, server.groups().all().stream().allMatch(it -> it.report().healthy()));
             known = latest;
             store();
           }

@@ -5,27 +5,26 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.storage.group.EndKeeper;
 import dev.rangefence.storage.group.Group;
-import dev.rangefence.store.directory.PlacementCaller;
+import dev.rangefence.storage.group.UpgradedPlacement;
 import dev.rangefence.store.directory.PlacementMessage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells placement what a node's folder knows besides its replicas: the ends of former groups, or
- * that it is new. It has a link of its own, which a controller of release 0.4.0 closes.
+ * that it is new.
  */
 final class FolderReporter {
   private static final Duration PAUSE = Duration.ofMillis(200);
-  private static final Duration TIMEOUT = Duration.ofMillis(500);
 
-  private final PlacementCaller placement;
+  private final UpgradedPlacement placement;
   private final Loop loop;
   private final Groups groups;
   private final EndKeeper ends;
   private volatile boolean isNew;
   private volatile boolean closed;
 
-  FolderReporter(PlacementCaller placement, Loop loop, Groups groups, EndKeeper ends) {
+  FolderReporter(UpgradedPlacement placement, Loop loop, Groups groups, EndKeeper ends) {
     this.placement = placement;
     this.loop = loop;
     this.groups = groups;
@@ -56,7 +55,7 @@ final class FolderReporter {
     ends.forget();
     return isNew
         ? placement
-            .call(new PlacementMessage.NewFolder(), TIMEOUT)
+            .call(new PlacementMessage.NewFolder())
             .thenAccept(reply -> isNew = !(reply instanceof PlacementMessage.Done))
         : completedFuture(null);
   }

@@ -89,8 +89,7 @@ public final class StorageNode implements RunningNode {
     DisputeFile.keep(settings.folder(), server.groups(), workers);
     server.keepIn(settings.folder(), isNew, workers);
     controllerLog =
-        new ControllerLogWitness(
-            settings.folder(), host.network(), first, workers, server::controllers);
+        new ControllerLogWitness(settings.folder(), host.network(), first, workers, server);
     tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
     successors = new Caller<>(host.network(), FormerCluster.PROTOCOL, first);
     first.every(DISPUTE_PAUSE, () -> tellOfOtherHistories(host, first));

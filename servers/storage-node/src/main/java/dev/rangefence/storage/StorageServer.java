@@ -20,12 +20,14 @@ import dev.rangefence.storage.group.PlacementQueries;
 import dev.rangefence.storage.group.TransferMessage;
 import dev.rangefence.storage.group.TransferMessage.Deliver;
 import dev.rangefence.storage.group.TransferMessage.TryAgain;
+import dev.rangefence.storage.group.UpgradedPlacement;
 import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.PlacementCaller;
+import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.Witness;
@@ -81,7 +83,8 @@ public final class StorageServer {
         WitnessReporter.start(
             witness, new PlacementCaller(context.network(), loop, controllers), loop, MARK_PAUSE);
     queries = new PlacementCaller(context.network(), loop, controllers);
-    PlacementCaller aside = new PlacementCaller(context.network(), loop, controllers);
+    UpgradedPlacement aside =
+        new UpgradedPlacement(new PlacementCaller(context.network(), loop, controllers));
     ends = new EndKeeper(aside, loop);
     groups =
         new Groups(
@@ -143,6 +146,11 @@ public final class StorageServer {
     }
   }
 
+  /** See {@link AwaySince}. No replica of an ended group is set aside before this call. */
+  public void dateAbsencesBy(Supplier<PlacementMessage.ControllerLog> awaySince) {
+    ends.dateAbsencesBy(awaySince);
+  }
+
   Groups groups() {
     return groups;
   }
@@ -201,6 +209,7 @@ public final class StorageServer {
       case NodeMessage.GetVoters(int id) -> ask(groups.get(id), it -> completedFuture(it.voters()));
       case NodeMessage.GetRoom _ ->
           completedFuture(new NodeMessage.Room(self.name(), consensus.spareBytes()));
+      case NodeMessage.GetAcknowledged(int id) -> ask(groups.get(id), Group::acknowledged);
       case NodeMessage.GetHoldings(int id) -> ask(groups.get(id), Group::holdings);
       default -> completedFuture(new NodeMessage.Failed(Kind.REFUSED, "not a request"));
     };

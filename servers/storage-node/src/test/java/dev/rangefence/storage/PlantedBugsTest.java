@@ -33,6 +33,8 @@ final class PlantedBugsTest {
             case "a rollback, and a long silence" -> stories.outwaitTheOlderNodes();
             case "a rollback, and ended groups" -> stories.stopForEndedGroups();
             case "a rollback, and known groups" -> stories.startKnownGroupsFirst();
+            case "a rollback, and a keyless group" -> stories.returnAloneToAKeylessGroup();
+            case "a rollback, and no end" -> stories.returnToAGroupWithoutAnEnd(false);
             default -> stories.returnLate();
           }
         } else {
@@ -75,6 +77,8 @@ final class PlantedBugsTest {
   @CsvSource({
     "HandOvers, awaitsFormerOwner, false, 'a rollback, and a long silence', the dispute",
     "HandOvers, isProven, true, 'a rollback, and known groups', to raise a throwable",
+    "KeylessGroups, isNews, false, 'a rollback, and a keyless group', the dispute",
+    "Disputes, isWaived, true, 'a rollback, and no end', the dispute",
     "Disputes, isWaived, true, 'a rollback, and ended groups', the dispute"
   })
   void withoutProofAnotherHistoryPasses(

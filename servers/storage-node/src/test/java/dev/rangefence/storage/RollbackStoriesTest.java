@@ -7,6 +7,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.storage.group.TransferMessage;
 import dev.rangefence.storage.tablet.Command;
 import dev.rangefence.store.StoreUnavailable;
@@ -44,6 +45,7 @@ final class RollbackStoriesTest {
   private final Map<String, List<String>> held = new TreeMap<>();
   private SimStorage storage;
   private Token token;
+  private boolean controllersIdle;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
@@ -350,18 +352,147 @@ final class RollbackStoriesTest {
 
   @Test
   void andSoDoesOneThatRetiredWithoutTheWrites() {
-    grow(24);
-    IntStream.rangeClosed(1, 6).forEach(id -> takeSnapshotOf("group-" + id));
-    takeSnapshotOf("placement");
-    write(3);
-    goBack();
-    start(List.of("storage-4", "storage-5"));
-    drainTheNewerNodes();
+    retireWithoutTheWrites(false);
 
     start(List.of("storage-6"));
 
     assertThat(storage.disputed).isTrue();
     assertKeptItsFiles("storage-6");
+  }
+
+  @Test
+  void alsoIfItReturnsBeforeRecoveredControllersHaveHeardTheEndsAgain() {
+    retireWithoutTheWrites(false);
+    loseTheControllers();
+    storage.former.onStorage = true;
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    start(SimStorage.CONTROLLERS);
+
+    start(List.of("storage-6"));
+    storage.former.onStorage = false;
+    start(List.of());
+
+    assertThat(storage.disputed).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfAFormerReleaseRetiredIt(boolean recoveredSince) {
+    returnToAGroupWithoutAnEnd(recoveredSince);
+  }
+
+  void returnToAGroupWithoutAnEnd(boolean recoveredSince) {
+    retireWithoutTheWrites(true);
+    storage.former.onStorage = false;
+    start(List.of());
+    if (recoveredSince) {
+      loseTheControllers();
+    }
+    // It hears the controllers, and restarts before its replicas are examined.
+    OLD.forEach(storage::crash);
+    start(List.of());
+    start(List.of("storage-6"));
+    storage.crash("storage-6");
+    start(OLD);
+
+    start(List.of("storage-6"));
+
+    assertThat(storage.disputed).as("the dispute").isTrue();
+    assertKeptItsFiles("storage-6");
+  }
+
+  @Test
+  void alsoIfThatClusterHadBeenRecoveredBefore() {
+    begin(24);
+    loseTheControllers();
+    retireLaterGroupsWithoutTheWrites(true);
+    storage.former.onStorage = false;
+
+    start(List.of("storage-6"));
+
+    assertThat(storage.disputed).as("the dispute").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("the group has no end, and the controllers' log has lost no entry")
+  void alsoIfTheControllersHadCommittedNothingSinceTheSnapshot() {
+    controllersIdle = true;
+
+    returnToAGroupWithoutAnEnd(false);
+  }
+
+  private void retireWithoutTheWrites(boolean onTheFormerRelease) {
+    begin(24);
+    retireLaterGroupsWithoutTheWrites(onTheFormerRelease);
+  }
+
+  private void retireLaterGroupsWithoutTheWrites(boolean onTheFormerRelease) {
+    storage.controllersAreWitnessed = onTheFormerRelease;
+    storage.leapControllers();
+    NEW.forEach(storage::start);
+    fillTheNewGroups();
+    storage.overview().groups().forEach(group -> takeSnapshotOf("group-" + group.id()));
+    takeSnapshotOf("placement");
+    Ancestry copy = storage.controllersLog;
+    if (!controllersIdle) {
+      storage.leapControllers();
+    }
+    write(3);
+    storage.controllersLog = copy;
+    storage.leapControllers();
+    storage.former.onStorage = onTheFormerRelease;
+    goBack();
+    start(List.of("storage-4", "storage-5"));
+    drainTheNewerNodes();
+  }
+
+  @Test
+  void oneNodeOfAGroupThatTheSnapshotHasWithoutKeysStopsTheClusterAtOnceAndForGood() {
+    returnAloneToAKeylessGroup();
+  }
+
+  void returnAloneToAKeylessGroup() {
+    growPastASnapshotOfTheEmptyGroups(28);
+    goBack();
+
+    storage.start("storage-4");
+    storage.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(storage.disputed).as("the dispute").isTrue();
+    storage.crash("storage-4");
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    start(SimStorage.CONTROLLERS);
+    storage.world.runFor(SimStorage.GONE_AFTER.multipliedBy(2));
+    assertThatThrownBy(() -> storage.read(KEYS.getFirst()))
+        .hasRootCauseInstanceOf(StoreUnavailable.class);
+    disown();
+    start(List.of("storage-4"));
+    assertThat(storage.disputed).isFalse();
+    assertThat(storage.raft.setAside()).containsAll(held.get("storage-4"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {31, 32, 33, 34})
+  void aCrashOfAllJustAsAGroupHasGivenItsLastKeysAwayNeedsNoOperator(int seed) {
+    grow(seed);
+    NEW.forEach(node -> storage.world.await(storage.admin.drain(node)));
+    int sequence = 2;
+    do {
+      write(++sequence);
+    } while (storage.overview().tablets().stream().map(it -> it.route().group()).distinct().count()
+        == 6);
+    snapshot.clear();
+    goBack();
+
+    NEW.forEach(node -> {
+      storage.start(node);
+      storage.world.runFor(Duration.ofSeconds(2));
+    });
+    storage.settle();
+
+    assertThat(storage.disputed).isFalse();
+    Version last = Version.of(token, sequence);
+    assertThat(KEYS).allMatch(key -> storage.read(key).version().equals(last));
   }
 
   @Test

@@ -16,8 +16,11 @@ import dev.rangefence.placement.Placement;
 import dev.rangefence.placement.PlacementGate;
 import dev.rangefence.placement.PlacementSettings;
 import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Witnesses;
+import dev.rangefence.raft.admission.Ancestry;
+import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.raft.fake.FakeRaft;
 import dev.rangefence.storage.engine.MemoryEngine;
 import dev.rangefence.storage.group.Group;
@@ -36,6 +39,8 @@ import dev.rangefence.store.replicated.ReplicatedStore;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +49,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The shipped storage nodes and placement in a simulated world, with tokens issued by the test. */
@@ -60,11 +66,17 @@ final class SimStorage {
   final Map<String, Placement> placements = new TreeMap<>();
   final Map<String, Consensus> disks = new TreeMap<>();
   final Map<String, String> zones = new TreeMap<>();
+  final FormerRelease former = new FormerRelease();
   long splitBytes = 1 << 30;
   boolean faultTesting = true;
   boolean floorsAvailable = true;
   boolean storageIsNew = true;
   int initialNodes = 3;
+
+  /** Whether storage nodes that start from now on remember the controllers' log. */
+  boolean controllersAreWitnessed;
+
+  Ancestry controllersLog = Ancestry.NONE;
 
   /** Whether placement would have the controllers halt. */
   boolean disputed;
@@ -76,6 +88,7 @@ final class SimStorage {
   int seeds = CONTROLLERS.size();
 
   private final List<Address> controllers = CONTROLLERS.stream().map(SimWorld::addressOf).toList();
+  private long controllersTerm;
   private SimProcess cache;
   private Store store;
   private Token lastToken = new Token(100);
@@ -122,10 +135,10 @@ final class SimStorage {
                 consensus,
                 all,
                 () -> all,
-                new NoControllers(storageIsNew, now -> disputed = now),
+                new NoControllers(storageIsNew, now -> disputed = now, () -> controllersLog),
                 Witnesses.NONE,
                 process,
-                process,
+                former.before(process),
                 process.loop(),
                 PlacementSettings.defaults()
                     .withGoneAfter(GONE_AFTER)
@@ -150,8 +163,28 @@ final class SimStorage {
                 new SimpleMeterRegistry()));
         Path home = raft.folderOf(name);
         servers.get(name).keepIn(home, home.toFile().mkdirs(), Runnable::run);
+        witnessControllers(home, process, servers.get(name));
       }
     });
+  }
+
+  private void witnessControllers(Path home, SimProcess process, StorageServer server) {
+    try {
+      if (controllersAreWitnessed) {
+        new ControllerLogWitness(home, process, process.loop(), Runnable::run, server);
+      } else {
+        server.dateAbsencesBy(() -> ControllerLog.NONE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Adds an entry to the controllers' log, as they do when they have all restarted. */
+  void leapControllers() {
+    LogPosition last = controllersLog.last();
+    controllersTerm += 2 * Boot.SMALLEST_LEAP;
+    controllersLog = controllersLog.then(new LogPosition(controllersTerm, last.index() + 1));
   }
 
   void crash(String name) {
@@ -232,7 +265,8 @@ final class SimStorage {
   }
 
   /** Placement runs alone here. */
-  private record NoControllers(boolean storageIsNew, Consumer<Boolean> disputes)
+  private record NoControllers(
+      boolean storageIsNew, Consumer<Boolean> disputes, Supplier<Ancestry> log)
       implements PlacementGate {
     @Override
     public boolean startsEmpty() {
@@ -251,7 +285,12 @@ final class SimStorage {
 
     @Override
     public ControllerLog exchange(ControllerLog remembered) {
-      return ControllerLog.NONE;
+      return new ControllerLog(log.get().last().term(), log.get().last().index());
+    }
+
+    @Override
+    public CompletableFuture<Ancestry> controllersLog() {
+      return completedFuture(log.get());
     }
   }
 }

@@ -29,6 +29,7 @@ import dev.rangefence.storage.engine.MemoryEngine;
 import dev.rangefence.storage.group.GroupContext;
 import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -360,11 +361,12 @@ final class SimCluster {
             true,
             "");
     StorageServer.start(
-        context,
-        process,
-        new StorageServer.Threads(List.of(process.loop()), List.of(process.newLoop())),
-        controllerAddresses(),
-        new CompositeMeterRegistry());
+            context,
+            process,
+            new StorageServer.Threads(List.of(process.loop()), List.of(process.newLoop())),
+            controllerAddresses(),
+            new CompositeMeterRegistry())
+        .dateAbsencesBy(() -> PlacementMessage.ControllerLog.NONE);
   }
 
   private void startCache(SimProcess process) {

@@ -20,6 +20,18 @@ public record Ancestry(List<Era> eras) {
     }
   }
 
+  /** Makes an era in another form. */
+  @FunctionalInterface
+  public interface EraForm<T> {
+    T of(long firstTerm, long lastTerm, long lastIndex);
+  }
+
+  public <T> List<T> eras(EraForm<T> form) {
+    return eras.stream()
+        .map(era -> form.of(era.first().term(), era.last().term(), era.last().index()))
+        .toList();
+  }
+
   public LogPosition last() {
     return eras.isEmpty() ? LogPosition.START : eras.getLast().last();
   }

@@ -39,6 +39,7 @@ public final class FakeGroup {
   @Nullable Snapshot snapshot;
   @Nullable FakeReplica<?, ?> leader;
   long term;
+  long lastIndexBeforeLeap;
 
   final String name;
   private final List<Member> voters = new ArrayList<>();
@@ -101,6 +102,11 @@ public final class FakeGroup {
     uncommitted.clear();
     snapshot = null;
     leader = null;
+  }
+
+  /** Has a retirement prove nothing of the entries so far, as after a leap of the term (G17). */
+  public void leap() {
+    lastIndexBeforeLeap = log.size();
   }
 
   /** Keeps commands uncommitted, as a slow majority would. Barriers still pass. */

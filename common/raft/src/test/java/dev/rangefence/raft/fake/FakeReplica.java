@@ -172,7 +172,8 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   public CompletableFuture<Disposal> disposal(long retiredTerm) {
     LogPosition entry = acknowledged().join();
     boolean dropped = group.leaderHasMajority() && !membership().hasVoter(self.name());
-    boolean proven = entry.index() == 0 || ((dropped || retiredTerm != 0) && group.has(entry));
+    boolean givenAway = retiredTerm != 0 && entry.index() > group.lastIndexBeforeLeap;
+    boolean proven = entry.index() == 0 || ((dropped || givenAway) && group.has(entry));
     return CompletableFuture.completedFuture(proven ? Disposal.DELETE : Disposal.KEEP);
   }
 

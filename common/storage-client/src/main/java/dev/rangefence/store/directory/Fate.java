@@ -21,7 +21,7 @@ public record Fate(int group, Kind kind, long term) {
     RIVAL,
     /** An operator gave its data up. */
     GIVEN_UP,
-    /** It gave all its tablets away. */
+    /** It gave all its tablets away, and the storage nodes have its end. */
     RETIRED,
     /** It was ended without a leader, since other groups had every position. */
     ABANDONED,
@@ -32,6 +32,9 @@ public record Fate(int group, Kind kind, long term) {
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());
+
+  /** Below every fate, so sending it records nothing. A controller of release 0.4.0 refuses it. */
+  public static final Fate PROBE = new Fate(1, Kind.NONE, -1);
 
   public Fate(int group, Kind kind) {
     this(group, kind, 0);

@@ -5,6 +5,9 @@ import java.util.List;
 /**
  * The entries that a group's log had when the group ended, and other groups had all its tablets.
  * The writes in those entries live on. Any other entry of that group is from another history (G18).
+ *
+ * <p>Release 0.4.0 keeps no end. In its place is a <em>stand-in</em>, under the group's negated id.
+ * That has the entries of the controllers' log, which has gone back too if the group has.
  */
 public record GroupEnd(int group, List<Era> eras) {
   /** The entries between two leaps of the term. */
@@ -12,6 +15,15 @@ public record GroupEnd(int group, List<Era> eras) {
     boolean has(GroupMark entry) {
       return firstTerm <= entry.term() && entry.term() <= lastTerm && entry.index() <= lastIndex;
     }
+  }
+
+  /** Whether this log has leapt over the entry. */
+  boolean bypasses(GroupMark entry) {
+    return entry.group() == group
+        && !eras.isEmpty()
+        && eras.getFirst().firstTerm() <= entry.term()
+        && entry.term() < eras.getLast().firstTerm()
+        && eras.stream().noneMatch(era -> era.has(entry));
   }
 
   /** Whether all that {@code mark} knows of the group had happened in this log. */

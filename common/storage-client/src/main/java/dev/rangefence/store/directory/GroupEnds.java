@@ -1,6 +1,7 @@
 package dev.rangefence.store.directory;
 
 import dev.rangefence.core.codec.Codec;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,7 @@ public final class GroupEnds {
   private static final Codec<GroupEnd> CODEC = Codec.of(GroupEnd.class);
 
   private final Set<GroupEnd> ends = new LinkedHashSet<>();
+  private final Set<Integer> groups = new HashSet<>();
   private long digest;
 
   /** Says whether any was new. */
@@ -18,6 +20,7 @@ public final class GroupEnds {
     int before = ends.size();
     for (GroupEnd end : more) {
       if (ends.add(end)) {
+        groups.add(end.group());
         CRC32C sum = new CRC32C();
         sum.update(CODEC.encode(end));
         digest += sum.getValue();
@@ -36,7 +39,21 @@ public final class GroupEnds {
   }
 
   public boolean has(int group) {
-    return ends.stream().anyMatch(end -> end.group() == group);
+    return groups.contains(group);
+  }
+
+  /** Whether the group has ended, and there is only a stand-in for its end. */
+  public boolean haveOnlyAStandIn(int group) {
+    return has(-group) && !has(group);
+  }
+
+  public boolean knowOf(int group) {
+    return has(group) || has(-group);
+  }
+
+  /** Whether a stand-in shows that this entry of the controllers' log is from another history. */
+  public boolean bypass(GroupMark entry) {
+    return ends.stream().anyMatch(end -> end.bypasses(entry));
   }
 
   /** Whether the mark's group has ended with all that the mark knows of. */

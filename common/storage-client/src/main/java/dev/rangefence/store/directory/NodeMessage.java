@@ -49,4 +49,11 @@ public sealed interface NodeMessage {
   /** How much the disk of {@code node} can take before it is full. */
   @Tag(10)
   record Room(String node, long bytes) implements NodeMessage {}
+
+  /** Asks any replica of {@code group} for its last acknowledged entry. Release 0.4.0 lacks it. */
+  @Tag(11)
+  record GetAcknowledged(int group) implements NodeMessage {}
+
+  @Tag(12)
+  record Acknowledged(GroupMark entry) implements NodeMessage {}
 }

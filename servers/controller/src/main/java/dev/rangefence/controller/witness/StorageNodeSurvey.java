@@ -10,6 +10,7 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.placement.PlacementGate;
 import dev.rangefence.raft.Member;
+import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
@@ -48,6 +49,7 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
 
   private volatile Supplier<WitnessState> witnessState = () -> WitnessState.NONE;
   private volatile UnaryOperator<ControllerLog> logExchange = _ -> ControllerLog.NONE;
+  private volatile Supplier<CompletableFuture<Ancestry>> log = () -> completedFuture(Ancestry.NONE);
   private volatile @Nullable Boolean disputed;
   private volatile boolean open;
   private long hearingSinceNanos;
@@ -76,9 +78,16 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
     return ours != null && ours.equals(caller.clusterId());
   }
 
-  /** Names who hears what storage nodes remember of the controllers' log. */
-  public void exchangeWith(UnaryOperator<ControllerLog> controller) {
+  /** Names who hears what storage nodes remember of the controllers' log, and who has that log. */
+  public void exchangeWith(
+      UnaryOperator<ControllerLog> controller, Supplier<CompletableFuture<Ancestry>> itsLog) {
     logExchange = controller;
+    log = itsLog;
+  }
+
+  @Override
+  public CompletableFuture<Ancestry> controllersLog() {
+    return log.get();
   }
 
   @Override

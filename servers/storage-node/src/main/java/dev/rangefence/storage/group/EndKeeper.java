@@ -7,28 +7,28 @@ import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.store.directory.GroupEnd;
 import dev.rangefence.store.directory.GroupEnds;
 import dev.rangefence.store.directory.GroupMark;
-import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import dev.rangefence.store.directory.PlacementMessage.Ends;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Keeps the end of every group that has ended, so that it outlasts the controllers' disks (G18).
  * The nodes pass them to each other through placement's leader.
  */
 public final class EndKeeper {
-  private static final Duration TIMEOUT = Duration.ofMillis(500);
 
-  private final PlacementCaller placement;
+  private final UpgradedPlacement placement;
   private final Loop loop;
+  private final CompletableFuture<Supplier<ControllerLog>> awaySince = new CompletableFuture<>();
   private GroupEnds known = new GroupEnds();
   private Consumer<List<GroupEnd>> disk = _ -> {};
   private boolean differs;
 
-  public EndKeeper(PlacementCaller placement, Loop loop) {
+  public EndKeeper(UpgradedPlacement placement, Loop loop) {
     this.placement = placement;
     this.loop = loop;
   }
@@ -44,10 +44,15 @@ public final class EndKeeper {
     });
   }
 
+  /** Names who knows where the controllers' log was when this node's replicas last worked. */
+  public void dateAbsencesBy(Supplier<ControllerLog> source) {
+    awaySince.complete(source);
+  }
+
   /** Compares ends with placement's leader once. Call it on the loop. */
   public CompletableFuture<Void> compare() {
     return placement
-        .call(new Ends(known.digest(), differs ? known.all() : List.of()), TIMEOUT)
+        .call(new Ends(known.digest(), differs ? known.all() : List.of()))
         .exceptionally(_ -> null)
         .thenAccept(reply -> {
           if (reply instanceof Ends(long digest, List<GroupEnd> ends)) {
@@ -67,10 +72,7 @@ public final class EndKeeper {
 
   /** Takes the log of a group that has retired. Any thread may call it. */
   void add(int group, Ancestry log) {
-    List<GroupEnd.Era> eras =
-        log.eras().stream()
-            .map(era -> new GroupEnd.Era(era.first().term(), era.last().term(), era.last().index()))
-            .toList();
+    List<GroupEnd.Era> eras = log.eras(GroupEnd.Era::new);
     if (!eras.isEmpty()) {
       loop.execute(() -> learn(List.of(new GroupEnd(group, eras))));
     }
@@ -78,8 +80,19 @@ public final class EndKeeper {
 
   /** Whether placement finds that the cluster can go on without a replica that has this entry. */
   CompletableFuture<Boolean> maySetAside(GroupMark acknowledged) {
-    return completedFuture(new PlacementMessage.Leftover(acknowledged))
-        .thenComposeAsync(question -> placement.call(question, TIMEOUT), loop)
+    return accepts(acknowledged)
+        .thenCompose(accepted ->
+            accepted
+                ? awaySince
+                    .thenApply(Supplier::get)
+                    .thenCompose(
+                        it -> accepts(GroupMark.at(-acknowledged.group(), it.term(), it.index())))
+                : completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> accepts(GroupMark entry) {
+    return completedFuture(new PlacementMessage.Leftover(entry))
+        .thenComposeAsync(question -> placement.call(question), loop)
         .handle((reply, _) -> reply instanceof PlacementMessage.Done);
   }
 

@@ -24,7 +24,7 @@ record EndedReplica(int group, Replica<?, ?> replica, boolean retired, Outside o
   }
 
   private CompletableFuture<Disposal> disposalAfter(Fate end) {
-    if (isGivenUp(end)) {
+    if (retired || isGivenUp(end)) {
       return completedFuture(Disposal.DELETE);
     }
     return replica
@@ -40,7 +40,7 @@ record EndedReplica(int group, Replica<?, ?> replica, boolean retired, Outside o
     return replica
         .acknowledged()
         .thenCompose(entry ->
-            retired || entry.equals(LogPosition.START)
+            entry.equals(LogPosition.START)
                 ? completedFuture(true)
                 : outside.ends().maySetAside(GroupMark.at(group, entry.term(), entry.index())))
         .thenApply(may -> may ? Disposal.SET_ASIDE : Disposal.KEEP);

@@ -246,6 +246,12 @@ public final class Group {
             }));
   }
 
+  public CompletableFuture<NodeMessage.Acknowledged> acknowledged() {
+    return replica()
+        .acknowledged()
+        .thenApply(it -> new NodeMessage.Acknowledged(GroupMark.at(id, it.term(), it.index())));
+  }
+
   public NodeMessage.Voters voters() {
     return new NodeMessage.Voters(replica().voterNames());
   }

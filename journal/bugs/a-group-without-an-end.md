@@ -1,0 +1,38 @@
+# A group that 0.4.0 ended stopped a sound cluster, or hid a rollback
+
+A review of the code suspected the false stop. We showed it on real processes, and an independent test found two more ways to it. We had known of the hidden rollback.
+
+## How it showed
+
+- The controllers are on 0.4.1 and storage on 0.4.0. One node is down, the others restart together, and a drain or `gone-after` ends one of its groups. When it returns after the upgrade, the cluster stops for "two histories".
+- After `recover`, the same stop came from a node with a replica of any group that 0.4.0 had ended, or from a cache server that had once used such a group.
+- If the controllers were on 0.4.0 too, the replica was set aside unexamined, even after a real rollback.
+
+## Cause
+
+Release 0.4.0 keeps no [end](../the-ends-of-groups.md). Placement recorded such a group as retired all the same, and took the missing end for one that lacked the replica's writes. A recovery forgot the group altogether.
+
+## Fix
+
+Placement gives each ended group without an end a *stand-in*, which the storage nodes keep like an end, so it outlasts a recovery. It holds the ancestry of the controllers' log.
+A group goes back unnoticed only if the controllers do, and every storage node, of 0.4.0 too, remembers an entry of their log. A node now keeps the entry that it had when its replicas last worked (`AwaySince`). If the stand-in has leapt over that entry, the cluster stops.
+
+| Option | Why, or why not |
+|---|---|
+| Let every replica without an end pass | Our first plan. A test that we expected to fail passed before it: the false stop had also been catching real rollbacks |
+| Keep a retired group running until its leader is upgraded | No drain would end during an upgrade |
+| Compare the replica's keys with the cluster's | Old deletes are forgotten, and a replica without a leader cannot replay its log |
+| **Ask the controllers' log** | Chosen. No message changes |
+
+We found a like mistake nearby. After a recovery the plan did not say which groups had ends, so a new leader let a replica pass if it asked before the ends were heard. The recovery now records that.
+
+## Cost, and what is left
+
+A node writes one small file when a replica starts or stops working.
+
+- If the controllers committed nothing between the snapshot and the node's departure, the rollback goes unnoticed. Every log and end is then as after a power cut. This now includes groups that 0.4.0 storage retired under 0.4.1 controllers, which used to stop the cluster either way. By our reading, clocks that were set back can hide it too.
+- If the controllers are lost before any upgraded storage node has the stand-in, no disk knows of the group, and the stop remains. A node that was away during a recovery on 0.4.0 can now cause it too, since its entry is of the log before.
+
+## Tests
+
+`UpgradeStoriesTest`, `RollbackStoriesTest.alsoIfAFormerReleaseRetiredIt` and the cases beside it, and `custody.pml` with `FORMER`. In each class one test is expected to fail, for what is left.
