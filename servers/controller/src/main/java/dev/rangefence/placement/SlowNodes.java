@@ -19,10 +19,13 @@ final class SlowNodes {
   private static final long SPAN_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int SLOW_SPANS = 3;
 
+  /** A few slow writes say little, so a span under light load counts this many times less. */
+  private static final int WEIGHT_OF_A_BUSY_SPAN = 40;
+
   /** Senders' windows keep a write's time in a flooded node at one to three times this. */
   private static final double SLOW_WRITE_MILLIS = 80;
 
-  /** Fewer do not queue for want of a faster machine. A slow node's own rate is no guide. */
+  /** Fewer are a light load. A slow node's own rate is no guide. */
   private static final double LEAST_WRITES_PER_SECOND = 200;
 
   private static final int TIMES_QUICKER = 4;
@@ -35,8 +38,8 @@ final class SlowNodes {
 
   /** A node's writes in one span. The rate is for each group that it leads. */
   private record Pace(double perSecond, double meanMillis, long endNanos) {
-    boolean outdoes(Pace other) {
-      return perSecond >= Math.max(LEAST_WRITES_PER_SECOND, LIKE_SHARE_OF_WRITES * other.perSecond)
+    boolean outdoes(Pace other, double leastPerSecond) {
+      return perSecond >= Math.max(leastPerSecond, LIKE_SHARE_OF_WRITES * other.perSecond)
           && TIMES_QUICKER * meanMillis <= other.meanMillis;
     }
   }
@@ -74,9 +77,10 @@ final class SlowNodes {
 
   private void judge(String node, Pace pace) {
     paces.put(node, pace);
-    if (!lagsBehindTheOthers(pace)) {
+    int weight = lagsBehindTheOthers(pace, LEAST_WRITES_PER_SECOND) ? WEIGHT_OF_A_BUSY_SPAN : 1;
+    if (!lagsBehindTheOthers(pace, 0)) {
       slowSpans.remove(node);
-    } else if (slowSpans.merge(node, 1, Integer::sum) >= SLOW_SPANS
+    } else if (slowSpans.merge(node, weight, Integer::sum) >= SLOW_SPANS * WEIGHT_OF_A_BUSY_SPAN
         && !isSlow(node, pace.endNanos())) {
       restEndsNanos.put(node, pace.endNanos() + REST.toNanos());
       LOG.log(
@@ -89,13 +93,14 @@ final class SlowNodes {
     }
   }
 
-  private boolean lagsBehindTheOthers(Pace own) {
+  private boolean lagsBehindTheOthers(Pace own, double theirLeastPerSecond) {
     if (own.meanMillis() < SLOW_WRITE_MILLIS) {
       return false;
     }
     paces.values().removeIf(pace -> own.endNanos() - pace.endNanos() > 2 * SPAN_NANOS);
     int others = paces.size() - 1;
-    long quicker = paces.values().stream().filter(pace -> pace.outdoes(own)).count();
+    long quicker =
+        paces.values().stream().filter(pace -> pace.outdoes(own, theirLeastPerSecond)).count();
     return 2 * quicker > others;
   }
 }

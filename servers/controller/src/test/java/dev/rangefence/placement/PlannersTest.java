@@ -31,7 +31,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the planners make of a plan and some reports. Each node's name is one letter. */
 final class PlannersTest {
@@ -223,7 +222,6 @@ final class PlannersTest {
   }
 
   @Test
-  @ExpectedToFail("only nodes that commit 200 writes a second count as quicker")
   void soDoesOneThatStaysSlowUnderLightLoad() {
     threeGroups();
     takes("bc", 100, 5);
