@@ -37,7 +37,7 @@ To leave light loads alone, we first asked for 200 writes a second *at the slow 
 
 ## What is left
 
-- Under 200 writes a second for each group nothing moves, even if values are large. Slow reads move nothing either.
+- Under 200 writes a second for each group, a lead [now moves after two minutes](bugs/a-slow-node-keeps-its-lead-under-light-load.md). Slow reads move nothing.
 - The node stays a follower, and may fall behind. Its groups' writes then wait for the controllers' record, as when a voter is down.
 - A new leading controller forgets who was slow. Nodes of 0.3.2 report no times, and are never called slow.
 
@@ -52,4 +52,4 @@ We had supposed that the replica replayed its log too slowly. But the leader kee
 It fits the run: the copy of 13 s was made once, and both of 28 s twice. A peer that is a whole round of gossip behind now lacks newer entries too.
 We held a real replica after its copy while 110 MB were written. It was copied twice in three runs of three before the change, and once in each afterwards. That trial races a clock, so only the seeded `GossipTest` is in the build.
 
-A replica was later copied twice again, in one run of nine. So the bug is open, and that case has not been traced.
+A replica was later copied twice again, in one run of nine. That run was never traced, but we found and closed [one more way](bugs/a-missed-answer-costs-a-second-copy.md).

@@ -21,8 +21,11 @@ public final class Gossip {
 
   private static final int ROUNDS_UNDIALLED = 16;
 
+  /** A peer that is catching up may be too busy to answer. */
+  private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** Where this replica's log ended when it last asked a peer, and the time before. */
-  private record Asked(long ownIndex, long earlierOwnIndex) {}
+  private record Asked(long ownIndex, long earlierOwnIndex, long peersIndex, long atNanos) {}
 
   private final Loop loop;
   private final Roster roster;
@@ -74,16 +77,15 @@ public final class Gossip {
   }
 
   /**
-   * Whether {@code peer} answers, and lacks the entry. An answer says nothing about an entry that
-   * is newer than the question, unless the peer was a whole round behind.
+   * Whether {@code peer} lacks the entry. An answer says nothing about an entry that is newer than
+   * the question, nor once the peer is silent, unless the peer was a whole round behind.
    */
   public boolean lacks(String peer, long index) {
-    ReplicaState state = states.get(peer);
     Asked when = asked.get(peer);
-    return state != null
-        && when != null
-        && state.last().index() < index
-        && (index <= when.ownIndex() || state.last().index() < when.earlierOwnIndex());
+    return when != null
+        && when.peersIndex() < index
+        && ((states.containsKey(peer) && index <= when.ownIndex())
+            || when.peersIndex() < when.earlierOwnIndex());
   }
 
   /** Whether all of {@code peer}'s answers have been quick for a while. */
@@ -110,7 +112,6 @@ public final class Gossip {
     if (own.fit()) {
       roster.addresses().forgetAllBut(own.voters());
       states.keySet().removeIf(name -> roster.addresses().find(name).isEmpty());
-      asked.keySet().retainAll(states.keySet());
       streaks.keySet().removeIf(name -> roster.addresses().find(name).isEmpty());
     }
     roster.save();
@@ -118,6 +119,7 @@ public final class Gossip {
     // Peers that give up on their links count as silent for a round, so one round resets nothing.
     roundsUndialled = Math.clamp(roundsUndialled + (expected ? 1L : -1L), 0, ROUNDS_UNDIALLED);
     long askedNanos = loop.clock().nanos();
+    asked.values().removeIf(when -> askedNanos - when.atNanos() > MEMORY_NANOS);
     for (Member peer : roster.addresses().members()) {
       inquirer
           .ask(peer.address(), new Look(), true)
@@ -127,7 +129,7 @@ public final class Gossip {
                 .filter(it -> it.name().equals(peer.name()) && it.lineage() == roster.lineage())
                 .ifPresent(it -> {
                   states.put(peer.name(), it.state());
-                  noteAsked(peer.name(), own.last().index());
+                  noteAsked(peer.name(), own.last().index(), it.state().last().index());
                 });
             noteAnswer(
                 peer.name(),
@@ -136,9 +138,15 @@ public final class Gossip {
     }
   }
 
-  private void noteAsked(String peer, long ownIndex) {
+  private void noteAsked(String peer, long ownIndex, long peersIndex) {
     asked.compute(
-        peer, (_, last) -> new Asked(ownIndex, last == null ? ownIndex : last.ownIndex()));
+        peer,
+        (_, last) ->
+            new Asked(
+                ownIndex,
+                last == null ? ownIndex : last.ownIndex(),
+                peersIndex,
+                loop.clock().nanos()));
   }
 
   private void noteAnswer(String peer, boolean quick) {

@@ -17,6 +17,26 @@ class GossipTest {
    */
   @Test
   void onlyAPeerThatIsBehindLacksAnEntryThatIsNewerThanItsLastAnswer() {
+    HandPlayedGroup.Node leader = withOnePeerBehind().node(0);
+
+    long newest = leader.prove().join().orElseThrow().index();
+
+    assertThat(leader.gossip.lacks(BEHIND, newest)).isTrue();
+    assertThat(leader.gossip.lacks(LEVEL, newest)).isFalse();
+  }
+
+  /** If the log is cut meanwhile, a replica that has just been copied needs a second copy. */
+  @Test
+  void aPeerThatIsBehindStillLacksTheEntryWhileOneAnswerIsMissing() {
+    HandPlayedGroup.Node leader = withOnePeerBehind().node(0);
+    long newest = leader.prove().join().orElseThrow().index();
+
+    leader.gossip.forget(BEHIND);
+
+    assertThat(leader.gossip.lacks(BEHIND, newest)).isTrue();
+  }
+
+  private HandPlayedGroup withOnePeerBehind() {
     HandPlayedGroup group =
         new HandPlayedGroup(1) {
           @Override
@@ -29,11 +49,7 @@ class GossipTest {
     lagging = true;
     leader.prove().join();
     group.settle();
-
-    long newest = leader.prove().join().orElseThrow().index();
-
-    assertThat(leader.gossip.lacks(BEHIND, newest)).isTrue();
-    assertThat(leader.gossip.lacks(LEVEL, newest)).isFalse();
+    return group;
   }
 
   /** A peer closes a link that gets no answer every 3 s, and is then silent for a round. */
