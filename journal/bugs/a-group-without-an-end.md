@@ -24,6 +24,8 @@ A group goes back unnoticed only if the controllers do, and every storage node, 
 | Compare the replica's keys with the cluster's | Old deletes are forgotten, and a replica without a leader cannot replay its log |
 | **Ask the controllers' log** | Chosen. No message changes |
 
+A group that an operator has given up or disowned gets an empty stand-in. An independent test had found that a cache server which remembered one stopped the next recovery.
+
 We found a like mistake nearby. After a recovery the plan did not say which groups had ends, so a new leader let a replica pass if it asked before the ends were heard. The recovery now records that.
 
 ## Cost, and what is left

@@ -7,7 +7,5 @@ Reviews of the code found these. Each test is expected to fail. We weighed the f
 | Controllers that go back to just after `create`, beside empty storage, found the cluster again | Every disk is then as after a crash at that moment, which must recover unaided. Storage would have to keep the id before the controllers commit it, on both stores | `SecondFoundingTest` |
 | A snapshot with memory that is under 30 s old | It looks like a pause. A new term after every pause would cost an election each time | `TwoHistoriesTest.andIfItHeldTheirMemoryAndWasOnlySecondsOld` |
 | A cluster created by mistake, under clocks that were set back | Without the order, a mistaken cluster's node would also stop the real one | `PredecessorStoriesTest` |
-| A slow node keeps its lead under light load | A few slow writes must move no lead, so it needs a second, longer measure | `PlannersTest.soDoesOneThatStaysSlowUnderLightLoad` |
+| Replaced controllers or storage nodes run on beside a cut-off cache server | No message reaches that side, so it acts as in an outage of storage, or of the controllers. Hits would have to end in every such outage. If both kinds of node run on, even that would not help | `ReplacedNodesTest` |
 | JRaft's parser takes quadratic memory for a repeated part | The generated code is inside JRaft's jar | `ProtobufTest` |
-
-Three more have no test: a mistaken cluster that 0.4.0 created, replaced controllers or storage nodes that run on beside a cut-off cache server, and [the replica that was copied twice](../a-slow-storage-node.md#a-replica-that-was-copied-twice).

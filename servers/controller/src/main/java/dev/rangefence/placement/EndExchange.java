@@ -46,7 +46,15 @@ final class EndExchange {
   boolean wasNeverKept(int group) {
     Fate.Kind fate = reports.plan.fateOf(group).kind();
     return !known.has(group)
-        && (fate == Fate.Kind.NONE || (fate == Fate.Kind.RETIRED && areGathered()));
+        && (fate == Fate.Kind.NONE
+            || wasGivenUp(group)
+            || (fate == Fate.Kind.RETIRED && areGathered()));
+  }
+
+  /** An operator has chosen to go on without it, whatever history its replicas are from. */
+  private boolean wasGivenUp(int group) {
+    Fate.Kind fate = reports.plan.fateOf(group).kind();
+    return fate == Fate.Kind.GIVEN_UP || fate == Fate.Kind.DISOWNED;
   }
 
   /** The ended groups that need a stand-in for their end. */
@@ -59,7 +67,7 @@ final class EndExchange {
     known.addAll(
         groups.stream()
             .filter(id -> !known.knowOf(id))
-            .map(id -> new GroupEnd(-id, eras))
+            .map(id -> new GroupEnd(-id, wasGivenUp(id) ? List.of() : eras))
             .toList());
   }
 

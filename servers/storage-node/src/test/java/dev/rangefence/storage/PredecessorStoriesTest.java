@@ -31,8 +31,26 @@ final class PredecessorStoriesTest {
     assertThat(stopsIfCreatedAfter(Duration.ofDays(-1))).isTrue();
   }
 
+  @Test
+  @ExpectedToFail("release 0.4.0 does not note that it has created a cluster empty")
+  void alsoIfAFormerReleaseCreatedIt() {
+    SimStorage storage = new SimStorage(1, folder);
+    storage.former.onControllers = true;
+    storage.up();
+    storage.former.onControllers = false;
+    storage.storageIsNew = false;
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    storage.settle();
+
+    assertThat(stopsIfCreatedAfter(Duration.ofDays(1), storage)).isTrue();
+  }
+
   private boolean stopsIfCreatedAfter(Duration byItsClocks) {
-    SimStorage storage = new SimStorage(1, folder).up();
+    return stopsIfCreatedAfter(byItsClocks, new SimStorage(1, folder).up());
+  }
+
+  private static boolean stopsIfCreatedAfter(Duration byItsClocks, SimStorage storage) {
     SimWorld world = storage.world;
     ClusterId mistaken = ClusterId.draw(world.random(), FOUNDED_MILLIS + byItsClocks.toMillis());
     storage.processes.values().forEach(process -> process.affiliation().join(mistaken));

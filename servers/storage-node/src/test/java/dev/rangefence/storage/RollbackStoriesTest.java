@@ -324,6 +324,21 @@ final class RollbackStoriesTest {
   }
 
   @Test
+  void whatAnOperatorHasDisownedStopsNoLaterRecovery() {
+    grow(29);
+    putDisksBack();
+    start(OLD);
+    disown();
+    start(List.of());
+
+    loseTheControllers();
+    start(List.of("storage-4"));
+
+    assertThat(storage.disputed).isFalse();
+    assertThat(storage.raft.setAside()).containsAll(held.get("storage-4"));
+  }
+
+  @Test
   void aGroupThatTheOtherHistoryGaveUpIsSetAsideAndNotDeleted() {
     returnLate();
   }

@@ -135,7 +135,11 @@ final class SimStorage {
                 consensus,
                 all,
                 () -> all,
-                new NoControllers(storageIsNew, now -> disputed = now, () -> controllersLog),
+                new NoControllers(
+                    storageIsNew,
+                    storageIsNew && !former.onControllers,
+                    now -> disputed = now,
+                    () -> controllersLog),
                 Witnesses.NONE,
                 process,
                 former.before(process),
@@ -266,13 +270,8 @@ final class SimStorage {
 
   /** Placement runs alone here. */
   private record NoControllers(
-      boolean storageIsNew, Consumer<Boolean> disputes, Supplier<Ancestry> log)
+      boolean storageIsNew, boolean startsEmpty, Consumer<Boolean> disputes, Supplier<Ancestry> log)
       implements PlacementGate {
-    @Override
-    public boolean startsEmpty() {
-      return storageIsNew;
-    }
-
     @Override
     public void noteDisputed(boolean disputed) {
       disputes.accept(disputed);
