@@ -18,6 +18,8 @@ If the operation fires the deferred triggers itself, the list would come back wi
 
 A function's `SET` clause takes back only its own setting, which a test shows. An extension in C that takes back all settings around a write, with no restriction, would still lose keys. We know of none that does so to a user's table.
 
+The fix is in the installed routines. At first, servers went on caching behind the old ones, as an independent test found. They now read such tables from the database, and say why, until `front setup` has run again.
+
 The cost is a cursor and a subtransaction without an id for each key.
 
 ## A commit that a crash had lost was read

@@ -72,13 +72,9 @@ public final class FrontedDatabase implements FrontedStore {
   static Standing standing(Session session, @Nullable ClusterId cluster) throws SQLException {
     try {
       if (Schemas.isOutdated(session)) {
-        return session.query(
-            """
-            select 0 as generation, coalesce(array_agg(name), '{}') as names,
-              coalesce(array_agg(?::text), '{}') as problems from rangefence_guard.fronted
-            """,
-            executed -> readStanding(Session.onlyRow(executed)),
-            Schemas.OUTDATED);
+        return keepingNothing(session, "rangefence_guard", Schemas.OUTDATED);
+      } else if (Schemas.losesKeys(session)) {
+        return keepingNothing(session, "rangefence_front", Schemas.LOSES_KEYS);
       }
       return session.query(
           "select * from rangefence_front.lease(?)",
@@ -90,6 +86,18 @@ public final class FrontedDatabase implements FrontedStore {
       }
       throw e;
     }
+  }
+
+  private static Standing keepingNothing(Session session, String schema, String why)
+      throws SQLException {
+    return session.query(
+        """
+        select 0 as generation, coalesce(array_agg(name), '{}') as names,
+          coalesce(array_agg(?::text), '{}') as problems from %s.fronted
+        """
+            .formatted(schema),
+        executed -> readStanding(Session.onlyRow(executed)),
+        why);
   }
 
   private static Standing readStanding(ResultSet row) throws SQLException {

@@ -21,6 +21,10 @@ public final class Schemas {
   static final String OUTDATED =
       "release 0.4.0 made its triggers, so a superuser must run 'rangefence front setup' again";
 
+  static final String LOSES_KEYS =
+      "an early build of 0.4.1 made its triggers, so a superuser must run 'rangefence front setup'"
+          + " again";
+
   private static final String FORMAT = script("format");
 
   private Schemas() {}
@@ -63,6 +67,14 @@ public final class Schemas {
   /** Whether the schemas are those of 0.4.0, which can be read through, but may miss a commit. */
   static boolean isOutdated(Session session) throws SQLException {
     return format(session) == 1;
+  }
+
+  /**
+   * Whether the routines are the first of format 2, which lose the keys of restricted writers. Only
+   * they have this function, and a dump of them brings it back.
+   */
+  static boolean losesKeys(Session session) throws SQLException {
+    return session.text("select to_regproc('rangefence_front.enqueue_replicated')").isPresent();
   }
 
   private static int format(Session session) throws SQLException {

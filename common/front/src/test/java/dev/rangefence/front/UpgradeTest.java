@@ -40,17 +40,21 @@ final class UpgradeTest extends Stage {
 
   /** Commit 298e35fa made these schemas. They have today's format, with older routines. */
   @Test
-  void whatAnEarlierBuildHasSetUpServesBeforeAndAfterSetup() throws Exception {
+  void whatAnEarlierBuildHasSetUpIsReadFromTheDatabaseUntilSetup() throws Exception {
     restoreDumpOf("early-0.4.1");
-    keep(new Relay(Primary.at(url("owner"), false), this));
-    for (String step : List.of("select 1", Schemas.guardFor("owner"))) {
-      superuser.run(step);
-      await("exists (select from rangefence_front.sealed_opening)");
-      long generation = standing().generation();
-      owner.run(REVOKE);
-      assertThat(standing().generation()).isNotZero().isEqualTo(generation);
-      assertThat(standing().kept()).containsExactly("acl");
-    }
+    sit(CLUSTER);
+    reopen();
+    assertThat(standing().generation()).isZero();
+    assertThat(standing().kept()).isEmpty();
+    assertThat(admin.status().tables().getFirst().problem()).contains("front setup");
+    assertThat(write(owner, REVOKE)).as("for older servers").containsExactly("acl/1");
+    assertThat(read("acl/1")).contains("none");
+
+    setUp();
+    sit(CLUSTER);
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+    assertThat(write(owner, REVOKE)).containsExactly("acl/1");
   }
 
   @Test
