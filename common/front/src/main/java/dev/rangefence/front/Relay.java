@@ -59,13 +59,13 @@ final class Relay implements AutoCloseable {
 
   private void sit() throws SQLException, InterruptedException {
     ClusterId cluster = owners.cluster();
-    Seat seat = new Seat(session, owners, cluster);
+    Seat seat = new Seat(session, owners);
     while (cluster != null && cluster.equals(owners.cluster())) {
       // The database frees the seat of a process that is paused or cut off.
       session.run("set idle_session_timeout = '1500ms'");
       if (Schemas.isOutdated(session)) {
         session.run(CLOSE_OUTDATED);
-      } else if (seat.take()) {
+      } else if (seat.take(cluster)) {
         LOG.log(Level.INFO, "this server is now the relay for the fronted tables");
         lastFailure = "";
         relay(cluster, new Rounds(session, owners, cluster));

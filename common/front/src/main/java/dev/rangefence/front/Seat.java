@@ -34,28 +34,26 @@ final class Seat {
 
   private final Session session;
   private final Owners owners;
-  private final ClusterId cluster;
 
   /** Asked for after the relay was seen to be cut off. */
   private @Nullable CompletableFuture<Optional<String>> ownTrouble;
 
-  Seat(Session session, Owners owners, ClusterId cluster) {
+  Seat(Session session, Owners owners) {
     this.session = session;
     this.owners = owners;
-    this.cluster = cluster;
   }
 
   /** Whether this session is now the relay. */
-  boolean take() throws SQLException {
+  boolean take(ClusterId cluster) throws SQLException {
     return session.text("select 1 where rangefence_front.sit(?)", owners.name()).isPresent()
-        || (wouldDoBetter()
+        || (wouldDoBetter(cluster)
             && session.query(
                 REPLACE,
                 executed -> executed.getMoreResults() && Session.onlyRow(executed).getBoolean(1),
                 owners.name()));
   }
 
-  private boolean wouldDoBetter() throws SQLException {
+  private boolean wouldDoBetter(ClusterId cluster) throws SQLException {
     CompletableFuture<Optional<String>> asked = ownTrouble;
     ownTrouble = null;
     if (session.text(IS_CUT_OFF, cluster.random()).isEmpty()) {
