@@ -11,6 +11,7 @@ Found by an independent test, on 0.4.0 too. A review of the code found the other
 | As many standbys confirmed a commit as the address names | Each named host is always asked | `norOnceItHasANewStandby` |
 | Two names both led to the primary, as two proxies do. H6 counts the second as a standby | Standbys are counted by their start times | `evenIfTheAddressNamesOnlyThePrimary` |
 | Behind one name, a new standby confirmed. This does harm only after `accept-loss` | The leader notes the processes that send the log, as rows of slot -4. A commit counts only if no other is there | The same, and `anUnnamedStandbyThatHasRestartedCountsOnceTheLeaderHasSeenIt` |
+| A proxy's read-only name came to lead to the new standby. An independent test of the first fix found this | The rows of slot -4 count behind several names too | `orIfItsSecondNameComesToLeadToTheNewStandby` |
 | A named host was a standby, but of the promoted one | It must be of the same system, and on no later timeline | `aNamedHostThatFollowsAPromotedOneStopsSuchAServer` |
 | With several names, a server read on after its ranges were taken over. The database could then move to other hosts with no regard to it | It reads only while a guard names it, as behind one name | `soDoesTheLossOfItsLastGuardThoughEveryHostIsNamed` |
 
@@ -18,7 +19,7 @@ Found by an independent test, on 0.4.0 too. A review of the code found the other
 
 **Wrong guess.** That always asking would stop reads while a named host is down. It did so already: the commit waited for that host, unless a standby with no name stood in for it, which is this bug.
 
-**Cost.** It falls only on a server that hears no controller. Each of its reads from the database asks every host. It stops if a named standby takes no login, if all names lead to the primary, if an unnamed standby reconnects, or if it owns no range.
+**Cost.** It falls only on a server that hears no controller. Each of its reads from the database asks every host. It stops if a named standby takes no login, if all names lead to the primary, if a standby reconnects where commits wait for one, or if it owns no range.
 
 ## Left: `accept-loss` beside a former primary that runs on
 

@@ -36,3 +36,12 @@ A review of the code found another way, and real processes showed it. The trial 
 **Cost.** A fail-over takes up to a second longer if the former host does not even refuse connections.
 
 If the primary is out of reach as well, the trial looks just like a fail-over, and is taken for one.
+
+## The count was wrong both ways
+
+An independent test of the fix found both.
+
+| What showed | Fix | Test |
+|---|---|---|
+| A true promotion passed for a trial, since a `pg_receivewal` or an old connection of the standby still counted | The leader forgets a sender that has left, while commits can do without it | `norIsOneThatLeftBeforeThePromotion` |
+| A trial host that had restarted won, since a `pg_receivewal` that came later was subtracted | Only those are subtracted that the promoted host had counted | `butOneThatCameAfterATrialBeganIsNoReasonToLeave` |

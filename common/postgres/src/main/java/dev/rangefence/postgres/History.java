@@ -38,8 +38,7 @@ final class History {
 
   /**
    * @param followed whether a synchronous standby is named, or any standby was ever seen
-   * @param standbys how many have confirmed a commit, or 0 if the primary has had others, or has
-   *     one that no leader has seen
+   * @param standbys how many have confirmed a commit, or 0 if the primary has had others
    * @param forgotten whether a copy could be admitted with no regard to the caller
    */
   record Reached(CommitMark mark, boolean followed, int standbys, boolean forgotten) {}

@@ -15,7 +15,8 @@ record Stall(long instance, Standing standing, long confirmed) {
   /** A host that has restarted since its promotion no longer knows where that was. */
   private static final String RIVAL =
       """
-      select coalesce(pg_last_wal_replay_lsn() - '0/0' >= ?, true), count(*), rangefence.followers()
+      select coalesce(pg_last_wal_replay_lsn() - '0/0' >= ?, true), count(*), rangefence.followers(),
+        count(*) filter (where commits = any (?::bigint[]))
       from rangefence.slots where slot = -4
       """;
 
@@ -32,11 +33,12 @@ record Stall(long instance, Standing standing, long confirmed) {
   boolean isDueTo(Connection rival, int named) throws SQLException {
     try (PreparedStatement query = SessionSettings.query(rival, RIVAL)) {
       query.setLong(1, confirmed);
+      query.setObject(2, standing.onlookers().stream().mapToLong(Long::longValue).toArray());
       ResultSet row = SessionSettings.rows(query);
       row.next();
       int standbys = Math.max(named, row.getInt(2));
       int gone = 1 + row.getInt(3);
-      return row.getBoolean(1) && standbys - gone - standing.onlookers() < standing.awaited();
+      return row.getBoolean(1) && standbys - gone - row.getInt(4) < standing.awaited();
     }
   }
 }

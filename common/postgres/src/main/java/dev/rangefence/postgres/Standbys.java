@@ -16,6 +16,14 @@ final class Standbys implements AutoCloseable {
   private static final String UNNAMED =
       "the store's address does not name the standbys, one of which may have been promoted";
 
+  /** A name may be a proxy's, and lead to whichever standby there is now. */
+  private static final String HAS_NEWCOMER =
+      """
+      select (rangefence.awaited_standbys() > 0 and exists (
+        select pid from pg_stat_replication where application_name <> 'pg_basebackup'
+        except select commits from rangefence.slots where slot = -4))::text
+      """;
+
   /** One running server, under whichever name it was reached. */
   private record Server(String started, boolean standby, long system, long timeline) {
     private static final String QUERY =
@@ -101,6 +109,11 @@ final class Standbys implements AutoCloseable {
       alone = session.instance();
     } else if (reached.standbys() == 0) {
       throw unproven(UNNAMED);
+    }
+    if (reached.followed() && first(session.connection(), HAS_NEWCOMER).equals("true")) {
+      throw unproven(
+          "a standby has connected since, in the place of one that may have been promoted, and that"
+              + " the store's address perhaps does not name");
     }
     return reached;
   }

@@ -4,19 +4,21 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 
 /**
  * How a primary stands with its standbys.
  *
  * @param position how far it has flushed its log
  * @param awaited how many standbys a commit waits for
- * @param onlookers how many of the connected ones have a name that may confirm no commit
+ * @param onlookers the senders to those connected ones whose names may confirm no commit
  */
-record Standing(long timeline, long position, int awaited, int connected, int onlookers) {
+record Standing(long timeline, long position, int awaited, int connected, List<Long> onlookers) {
   private static final String QUERY =
       """
       select pg_current_wal_flush_lsn() - '0/0', rangefence.awaited_standbys(), count(*),
-        count(*) filter (where strpos(names, '*') + strpos(names, lower(application_name)) = 0)
+        coalesce(array_agg(pid::bigint)
+          filter (where strpos(names, '*') + strpos(names, lower(application_name)) = 0), '{}')
       from pg_stat_replication, lower(current_setting('synchronous_standby_names')) names
       where application_name <> 'pg_basebackup'
       """;
@@ -26,11 +28,16 @@ record Standing(long timeline, long position, int awaited, int connected, int on
     try (PreparedStatement query = connection.prepareStatement(QUERY);
         ResultSet row = query.executeQuery()) {
       row.next();
-      return new Standing(timeline, row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4));
+      return new Standing(
+          timeline,
+          row.getLong(1),
+          row.getInt(2),
+          row.getInt(3),
+          SqlSession.numbers(row.getArray(4)));
     }
   }
 
   boolean lacksStandbys() {
-    return awaited > connected - onlookers;
+    return awaited > connected - onlookers.size();
   }
 }

@@ -147,7 +147,6 @@ end $$;
 
 -- Like confirm, but it always commits, so the standby had not been promoted at the call (H7).
 -- Awaited is how many standbys that speaks for, 0 if there are others, and null if none was ever seen.
--- It is 0 too once one has connected that no leader has seen, perhaps in a promoted one's place.
 -- Forgotten says that the controllers no longer wait for the caller before they use a copy, since
 -- none of its guards is left (H6). The primary does not know of every copy.
 create or replace procedure rangefence.reach_standbys(
@@ -167,10 +166,6 @@ begin
     perform rangefence.unlock();
     perform rangefence.take_slot(28, 4, 0);
     commit;
-    if exists (select pid from pg_stat_replication where application_name <> 'pg_basebackup'
-        except select commits from rangefence.slots where slot = -4) then
-      awaited := 0;
-    end if;
   end if;
 end $$;
 

@@ -84,9 +84,14 @@ begin
     set local synchronous_commit = local;
     update rangefence.meta set had_standby = true;
   end if;
-  if rangefence.instance() = instance and rangefence.awaited_standbys() > 0 and exists (
-      select pid from pg_stat_replication where application_name <> 'pg_basebackup'
-      except select commits from rangefence.slots where slot = -4) then
+  -- One that has left is forgotten only while commits can do without it.
+  if rangefence.instance() = instance and rangefence.awaited_standbys() > 0 and (
+      select not noted @> array_agg(pid::bigint) or (not noted <@ array_agg(pid::bigint)
+        and rangefence.awaited_standbys()
+          <= count(*) filter (where strpos(names, '*') + strpos(names, lower(application_name)) > 0))
+      from pg_stat_replication, lower(current_setting('synchronous_standby_names')) names,
+        (select array(select commits from rangefence.slots where slot = -4) as noted) rows
+      where application_name <> 'pg_basebackup' group by noted) then
     perform rangefence.unlock();
     set local synchronous_commit = local;
     delete from rangefence.slots where slot = -4;

@@ -114,6 +114,19 @@ class PromotionsTest {
     }
   }
 
+  /** A proxy's name for the read-only role does so. */
+  @Test
+  void orIfItsSecondNameComesToLeadToTheNewStandby() throws IOException {
+    awaitTheStandby();
+    standby.promote();
+    awaitSenders(0);
+    another = follow("another");
+
+    try (Node cutOff = cutOffAt(primaryAnd(another))) {
+      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("may have been promoted");
+    }
+  }
+
   @Test
   void anUnnamedStandbyThatHasRestartedCountsOnceTheLeaderHasSeenIt() throws IOException {
     long inUse = awaitTheStandby();
@@ -321,6 +334,38 @@ class PromotionsTest {
 
     Servers.await(() -> reviewAndLook(former) != former || problem().contains("a primary too"));
     assertThat(node.instance().id()).isNotEqualTo(former);
+  }
+
+  @Test
+  void norIsOneThatLeftBeforeThePromotion() throws IOException {
+    another = follow("another");
+    long former = awaitTheStandby();
+    another.close();
+    awaitSenders(1);
+    awaitProbes(former);
+
+    standby.promote();
+
+    Servers.await(() -> reviewAndLook(former) != former || problem().contains("a primary too"));
+    assertThat(node.instance().id()).isNotEqualTo(former);
+  }
+
+  @Test
+  void butOneThatCameAfterATrialBeganIsNoReasonToLeave() throws IOException, SQLException {
+    another = follow("another");
+    long inUse = awaitTheStandby();
+    promoteOnceCaughtUp();
+    awaitSenders(1);
+    primary.backUpTo(folder.resolve("replica"), true);
+    String named = primary.asPrimary().replace("user=", "application_name=reports user=");
+    try (LocalPostgres _ = Servers.start(folder.resolve("replica"), named);
+        Connection toTrial = Connections.to(standby.url(), null).getConnection()) {
+      awaitSenders(2);
+      name("walreceiver");
+      try (Connection toPrimary = Connections.to(primary.url(), null).getConnection()) {
+        assertThat(new Stall(inUse, Standing.of(toPrimary), 0).isDueTo(toTrial, 2)).isFalse();
+      }
+    }
   }
 
   /** A probe begins only once the one before it has returned. */
