@@ -28,3 +28,6 @@ Our `synchronous_commit = local` is taken back too, and nothing of ours runs at 
 
 Such a writer now sets a sequence, for good. The probe then treats the primary's disk as [it treats a standby](a-lost-commit-is-still-read.md): a value is kept only once the log is flushed as far as it was written at the first fill.
 In such a database a key may take more misses. If nothing commits, PostgreSQL may take 15 s to flush.
+
+Still open: a writer may turn `synchronous_commit` off after its keys were dropped, as after `SET CONSTRAINTS ALL IMMEDIATE`. `soDoesThatOfAWriterThatTurnsAsynchronousAfterItsDrop` is expected to fail.
+To treat the disk as a standby in every database should close that, at the cost above. We have not tried it.

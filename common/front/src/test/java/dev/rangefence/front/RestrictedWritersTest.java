@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A security-restricted operation may defer no trigger, and its settings are taken back. */
 final class RestrictedWritersTest extends Stage {
@@ -75,6 +76,14 @@ final class RestrictedWritersTest extends Stage {
 
     superuser.run("select pg_switch_wal()");
     assertThat(fill("acl/2").replicated()).isGreaterThanOrEqualTo(first.written());
+  }
+
+  @Test
+  @ExpectedToFail("none of our code runs after the setting has changed")
+  void soDoesThatOfAWriterThatTurnsAsynchronousAfterItsDrop() throws Exception {
+    write(owner, "begin;" + DELETE + "; set constraints all immediate");
+    owner.run("set local synchronous_commit = off; commit");
+    assertThat(fill("acl/2").replicated()).isLessThanOrEqualTo(position("flush"));
   }
 
   private long position(String kind) throws SQLException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +48,18 @@ final class UsersEventTriggersTest extends Stage {
     rewrite("patience", "01:00:00", "0");
     reopenUnder(WRITE, "enable");
     assertThat(read("acl/1")).contains("none");
+    assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  @Test
+  @ExpectedToFail("the guard has changed its row, and PostgreSQL does not try again")
+  void oneThatIsEnabledAlwaysMayBeAlteredDuringAnOpening() throws Exception {
+    relay.run("begin");
+    reopenUnder("null", "enable always");
+    CompletableFuture<Void> alter = begin(login("rangefence"), "alter event trigger audit disable");
+    await("exists (select from pg_locks where not granted)");
+    relay.run("commit");
+    alter.join();
     assertThat(standing().kept()).containsExactly("acl");
   }
 
