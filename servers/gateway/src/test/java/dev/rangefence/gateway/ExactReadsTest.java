@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Limits;
 import dev.rangefence.core.Version;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,22 @@ class ExactReadsTest {
     assertThat(rig.finish(0, Duration.ZERO))
         .containsSubsequence("*1000|$6|0:1000|", "0:1999|*4|", "*1000|$6|4:1000|")
         .endsWith("4:1999|");
+  }
+
+  @Test
+  @ExpectedToFail("each page of a listing waits for the one before")
+  void fortyThousandKeysOfOnePrefixComeWithinASecondOfRoundTrips() {
+    for (int i = 10_000; i < 50_000; i++) {
+      rig.client.table.put(Key.of("{wide}" + i), new Versioned(Bytes.utf8("v" + i), new Version(1)));
+    }
+    rig.client.keysPerPage = Limits.MAX_KEYS_PER_PAGE;
+    rig.client.holding = true;
+    String reply = rig.ask("RF.READ VALUES {wide}");
+    for (int trip = 0; trip < 25 && reply.isEmpty(); trip++) {
+      reply = rig.finish(0, Duration.ofMillis(40));
+    }
+
+    assertThat(reply).contains("{wide}10000");
   }
 
   @Test

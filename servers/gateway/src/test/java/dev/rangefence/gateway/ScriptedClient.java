@@ -46,6 +46,8 @@ final class ScriptedClient implements RangefenceClient {
   final Map<Key, WriteOutcome> failing = new HashMap<>();
   final List<Held> held = new ArrayList<>();
   boolean holding;
+
+  int keysPerPage = Integer.MAX_VALUE;
   int largeValuesFetched;
   int valuesInSnapshots;
   final Map<Key, Version> stamps = new HashMap<>();
@@ -170,9 +172,15 @@ final class ScriptedClient implements RangefenceClient {
   }
 
   private Listing pageAt(ListCursor cursor) {
-    List<Key> keys = table.keySet().stream().filter(cursor.prefix()::matches).sorted().toList();
+    List<Key> rest =
+        table.keySet().stream()
+            .filter(cursor.prefix()::matches)
+            .filter(key -> cursor.after() == null || key.compareTo(cursor.after()) > 0)
+            .sorted()
+            .toList();
+    List<Key> keys = rest.subList(0, Math.min(keysPerPage, rest.size()));
     var items = keys.stream().map(key -> new Listing.Item(key, find(key).version())).toList();
-    Listing page = new Listing(cursor, items, false);
+    Listing page = new Listing(cursor, items, keys.size() < rest.size());
     return cursor.bringsValues() ? page.withValues(keys.stream().map(this::find).toList()) : page;
   }
 

@@ -213,10 +213,23 @@ class WriteStoriesTest extends WriteStory {
     assertGrantExpiresWithItsClient();
   }
 
-  /** The two directions stand still in turn, so that a round trip takes 1.8 s. */
+  @Test
+  @ExpectedToFail("a write gets time for a slow link only after a ping has crossed it")
+  void aWriteNeedsOnlyOneRoundTripOfASlowLink() {
+    writeOverASlowLink();
+    writeOverASlowLink();
+
+    assertThat(writeOverASlowLink(3400)).isInstanceOf(Committed.class);
+  }
+
   private WriteOutcome writeOverASlowLink() {
+    return writeOverASlowLink(10_000);
+  }
+
+  /** The two directions stand still in turn, so that a round trip takes 1.8 s. */
+  private WriteOutcome writeOverASlowLink(int timeoutMillis) {
     CompletableFuture<WriteOutcome> write =
-        app.write(ACL, Bytes.utf8("viewer"), Condition.always(), ofSeconds(10));
+        app.write(ACL, Bytes.utf8("viewer"), Condition.always(), ofMillis(timeoutMillis));
     while (!write.isDone()) {
       world.wires().hold("app", "cache-*");
       world.runFor(ofMillis(10));
