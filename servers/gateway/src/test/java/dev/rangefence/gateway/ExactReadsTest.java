@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Limits;
+import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.Version;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,7 +76,8 @@ class ExactReadsTest {
   @ExpectedToFail("each page of a listing waits for the one before")
   void fortyThousandKeysOfOnePrefixComeWithinASecondOfRoundTrips() {
     for (int i = 10_000; i < 50_000; i++) {
-      rig.client.table.put(Key.of("{wide}" + i), new Versioned(Bytes.utf8("v" + i), new Version(1)));
+      rig.client.table.put(
+          Key.of("{wide}" + i), new Versioned(Bytes.utf8("v" + i), new Version(1)));
     }
     rig.client.keysPerPage = Limits.MAX_KEYS_PER_PAGE;
     rig.client.holding = true;

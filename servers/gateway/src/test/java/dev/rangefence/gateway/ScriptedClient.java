@@ -175,7 +175,7 @@ final class ScriptedClient implements RangefenceClient {
     List<Key> rest =
         table.keySet().stream()
             .filter(cursor.prefix()::matches)
-            .filter(key -> cursor.after() == null || key.compareTo(cursor.after()) > 0)
+            .filter(key -> cursor.after().map(it -> key.compareTo(it) > 0).orElse(true))
             .sorted()
             .toList();
     List<Key> keys = rest.subList(0, Math.min(keysPerPage, rest.size()));
