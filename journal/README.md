@@ -303,6 +303,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Testing 0.4.0 again, and then its fixes](testing-0.4.0-again.md) | Record |
 | [Service in a steady state](service-in-a-steady-state.md) | Record |
 | [Testing the first fixes of 0.4.1, and then the next](testing-the-first-fixes-of-0.4.1.md) | Record |
+| [Testing 298e35fa, and the fixes after it](testing-the-later-fixes-of-0.4.1.md) | Record |
 | [Where the missed limits went](where-the-missed-limits-went.md) | Record |
 
 ## Measuring

@@ -15,7 +15,7 @@ One more record had 36 reads flagged as stale or torn. Its tester inferred that 
 
 ## Tests of the next fixes
 
-Each had under 20 minutes on real processes. What stays open is in the README's known issues.
+Each had under 20 minutes on real processes. Most of what this table calls open [was fixed later](testing-the-later-fixes-of-0.4.1.md). The rest is in the README's known issues.
 
 | Fix | What its tester found | Cause | State |
 |---|---|---|---|

@@ -6,4 +6,4 @@ An independent test ran a first import as an admin with a prefix. It was denied,
 
 It costs nothing. The test is `SecurityIT.aLoadThatIsDeniedIsNotToldToRunAgain`.
 
-The same tester saw two messages that are true but thin, and we left them. `restore` on emptied controllers does not name `recover`, as `status` does. A backup or export onto a full disk does not name the path.
+The same test saw two messages that are true but thin, and we left them. `restore` on emptied controllers does not name `recover`, as `status` does. A backup or export onto a full disk does not name the path.

@@ -65,6 +65,14 @@ final class RestrictedWritersTest extends Stage {
   }
 
   @Test
+  @ExpectedToFail("our setting is taken back too, and none of our code runs at the commit")
+  void itsCommitWaitsForTheDisk() throws Exception {
+    sweepBy(DELETE);
+    write(owner, "set synchronous_commit = off; begin" + REFRESH + "set constraints all immediate");
+    assertThat(owner.text("show synchronous_commit")).contains("local");
+  }
+
+  @Test
   void itsValueWaitsForTheDiskIfItsCommitDoesNot() throws Exception {
     sweepBy(DELETE);
     write(owner, "set synchronous_commit = off; begin" + REFRESH);

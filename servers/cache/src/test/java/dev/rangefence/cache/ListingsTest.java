@@ -182,7 +182,7 @@ final class ListingsTest extends Story {
     a.stores().lists.bypass();
     names(list());
     move(a, b);
-    assertThat(await(list()).refusal()).isEqualTo(Refusal.WRONG_OWNER);
+    assertThat(await(list())).returns(Refusal.WRONG_OWNER, Listed::refusal).returns(epoch(), Listed::mapEpoch);
     committed(clientOf(b).put(PREFIX + "new", "v"));
     move(b, a);
 

@@ -50,7 +50,7 @@ final class RawClient implements Receiver<CacheMessage> {
   /**
    * @param refusal null if the page came
    */
-  record Listed(Refusal refusal, long ageNanos, List<Reply.ListedKey> keys, boolean more) {}
+  record Listed(Refusal refusal, long mapEpoch, long ageNanos, List<Reply.ListedKey> keys, boolean more) {}
 
   static final long PAGE_SECRET = 7;
 
@@ -144,19 +144,19 @@ final class RawClient implements Receiver<CacheMessage> {
         reply -> {
           AnswerBatch one = ((Reply.Answers) reply).answers();
           if (one.size() > 0) {
-            listed.complete(listedOf(page, one));
+            listed.complete(listedOf(page, one, ((Reply.Answers) reply).mapEpoch()));
           }
         });
     return listed;
   }
 
-  private static Listed listedOf(PageRequest page, AnswerBatch one) {
+  private static Listed listedOf(PageRequest page, AnswerBatch one, long epoch) {
     if (one.kind(0) == AnswerBatch.Kind.DECLINED) {
-      return new Listed(one.refusal(0), 0, List.of(), false);
+      return new Listed(one.refusal(0), epoch, 0, List.of(), false);
     }
     Bytes value = valueOf(one, 0);
     return new Listed(
-        null, one.ageNanos(0), PageValue.rows(page.prefix(), value), PageValue.hasMore(value));
+        null, epoch, one.ageNanos(0), PageValue.rows(page.prefix(), value), PageValue.hasMore(value));
   }
 
   private static Bytes valueOf(AnswerBatch answers, int row) {

@@ -502,6 +502,24 @@ class FallbackTest extends Story {
     assertThat(cluster.takesWrites(POSITION)).as("the range takes writes").isTrue();
   }
 
+  @Test
+  void aRangeWhoseTargetLeftWithNoTakerIsPlacedOnceThereIsOne() {
+    cluster.await(c.agent.leave());
+    onceTheMoveHasBegun(() -> cluster.wires.get(b.name()).cut = true);
+    cluster.admin.move(POSITION, b.name());
+    cluster.runFor(seconds(0.05));
+    cluster.admin.drain(a.name());
+    cluster.runFor(seconds(0.05));
+    cluster.await(cluster.running.get(cluster.leader()).handOver()); // It forgets the move.
+    b.agent.leave();
+    cluster.runFor(seconds(3));
+
+    cluster.await(cluster.admin.undrain(a.name()));
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.takesWrites(POSITION)).isTrue();
+  }
+
   private void releaseAsTheControllersAreCutOff() {
     var wires = cluster.world.wires();
     wires.onNext(

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Service under lasting conditions, and two bugs of 0.4.0 that one success for each key hid. */
 class SteadyStateTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 20);
+  private static final int SEEDS = Integer.getInteger("seeds", 24);
   private static final int SEEDS_AT_A_TIME = 4;
 
   /** About one seed in fourteen finds the window that never probes. */
@@ -24,7 +24,7 @@ class SteadyStateTest {
   @Test
   void serviceDependsOnlyOnThePresentConditions() {
     assertThat(
-            LongStream.rangeClosed(1, SEEDS).parallel().mapToObj(SteadyState::failureOf).toList())
+            LongStream.concat(LongStream.rangeClosed(1, SEEDS), LongStream.rangeClosed(45, 48)).parallel().mapToObj(SteadyState::failureOf).toList())
         .as("what each seed breaks")
         .containsOnlyNulls();
   }
@@ -55,8 +55,7 @@ class SteadyStateTest {
                 .anyMatch(from ->
                     LongStream.range(from, from + SEEDS_AT_A_TIME)
                         .parallel()
-                        .mapToObj(seed -> String.valueOf(mutant.failureOf(SteadyState.class, seed)))
-                        .anyMatch(failure -> failure.startsWith(flow))))
+                        .anyMatch(seed -> String.valueOf(mutant.failureOf(SteadyState.class, seed)).startsWith(flow) && SteadyState.failureOf(seed) == null)))
         .as("some seed finds the planted bug")
         .isTrue();
   }
