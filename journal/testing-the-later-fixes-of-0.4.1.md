@@ -24,6 +24,7 @@ Seeds 700,001 to 701,500 and −700,700 to −700,001 of the simulation passed, 
 | Node's derived promises | Libraries that reset `process.emit` undid the fix | Fixed. Other forms stay open |
 | Restricted writers of fronted tables | A lost commit was still shown, setup failed beside an audit of drops, and older routines stayed in use in silence | Fixed, but for a late `synchronous_commit = off` |
 | A relay that is cut off | A second cluster took the database | Fixed |
+| DDL under the usual search path | A lead: the database's owner could shadow our types | [Real, and fixed](bugs/a-database-owner-shadows-our-types.md) |
 | Planted functions | Those with our own names still run | Open |
 | Event triggers | A read-only commit waits for a dump, and `ALTER EVENT TRIGGER` can fail | Open. Both came with fixes of worse bugs |
 | Promotions on PostgreSQL | Stale reads behind a proxy's two ports, a real promotion taken for a trial, and a trial host that still won | Fixed. No tester has tried those fixes |
@@ -46,7 +47,6 @@ The fifth stays. The simulation's links still admit a peer of 0.3, so no test ha
 
 ## Leads that nobody tried
 
-- `run_ddl` runs under the database's default search path, and names `text`, `oid` and `void` without their schema. The database's owner might shadow them.
 - A paused cache server returned after `recover --without-missing` onto a host that lacked its write, and the cluster did not stop. The flag may count as consent.
 - A database that had been given up had higher tokens than the controllers, and did not halt them. `Command.Refresh` may adopt such a token.
 - A host that was promoted for a trial is probably taken if the primary and the controllers both restart.

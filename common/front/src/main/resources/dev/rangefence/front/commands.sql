@@ -12,7 +12,7 @@ end $$;
 
 create function save(f fronted) returns void language plpgsql as $$
 begin
-  perform run_ddl(format('create or replace function rangefence_front.%I() returns void language sql as %L',
+  perform run_ddl(format('create or replace function rangefence_front.%I() returns pg_catalog.void language sql as %L',
     'definition_' || f.name, '--' || to_json(f)));
 end $$;
 
@@ -28,7 +28,7 @@ create function key_expression(f fronted, of_row text) returns text language sql
 
 create function define_trigger(f fronted) returns void language plpgsql as $$
 begin
-  perform run_ddl(format('create or replace function rangefence_front.%I() returns trigger language plpgsql
+  perform run_ddl(format('create or replace function rangefence_front.%I() returns pg_catalog.trigger language plpgsql
       security definer set search_path = rangefence_front, pg_temp set lock_timeout = 0 set exit_on_error = off as %L',
     'changed_' || f.name,
     format($body$

@@ -41,7 +41,8 @@ end $$;
 -- A plan for every key would lock every partition's indexes.
 create function define_reader(f fronted) returns void language plpgsql as $$
 begin
-  perform run_ddl(format('create or replace function rangefence_front.%I(text[], oid[]) returns text language plpgsql stable
+  perform run_ddl(format('create or replace function rangefence_front.%I(pg_catalog.text[], pg_catalog.oid[])
+      returns pg_catalog.text language plpgsql stable
       set plan_cache_mode = %s as %L',
     'rows_' || f.name,
     case (select relkind from pg_class where oid = to_regclass(table_of(f)))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,30 @@ final class PlantedSchemasTest extends Stage {
         option);
     superuser.run("alter table grants add since date; " + REVOKE);
     assertThatNothingRanAsASuperuser();
+  }
+
+  /** The database's owner may set its search path. */
+  @Test
+  void norItsTypesForBuiltInOnes() throws Exception {
+    superuser.run(
+        """
+        create table ran_as(role name); grant all on ran_as to public;
+        create schema mine; grant usage on schema mine to public;
+        create function mine.note() returns boolean language sql as '%s; select true';
+        create domain mine.oid as pg_catalog.oid check (mine.note());
+        alter database %s set search_path = public, mine, pg_catalog
+        """
+            .formatted(NOTE_THE_ROLE, databaseName));
+
+    try (FrontAdmin later = new FrontAdmin(url("owner"))) {
+      later.add("notes", "grants", List.of("securable"), List.of("grantee"));
+    }
+
+    assertThat(
+            superuser.text(
+                "select proname from pg_proc where 'mine.oid[]'::regtype = any(proargtypes)"))
+        .isEmpty();
+    assertThat(superuser.text("select role from ran_as")).isEmpty();
   }
 
   @Test

@@ -182,7 +182,9 @@ final class ListingsTest extends Story {
     a.stores().lists.bypass();
     names(list());
     move(a, b);
-    assertThat(await(list())).returns(Refusal.WRONG_OWNER, Listed::refusal).returns(epoch(), Listed::mapEpoch);
+    assertThat(await(list()))
+        .returns(Refusal.WRONG_OWNER, Listed::refusal)
+        .returns(epoch(), Listed::mapEpoch);
     committed(clientOf(b).put(PREFIX + "new", "v"));
     move(b, a);
 

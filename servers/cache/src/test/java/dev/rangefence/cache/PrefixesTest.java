@@ -92,7 +92,9 @@ final class PrefixesTest extends Story {
     gates.forEach(Runnable::run);
 
     assertThat(reads).map(this::await).containsExactly("FORBIDDEN", "v");
-    assertThat(await(listing)).returns(Refusal.FORBIDDEN, RawClient.Listed::refusal).returns(epoch(), RawClient.Listed::mapEpoch);
+    assertThat(await(listing))
+        .returns(Refusal.FORBIDDEN, RawClient.Listed::refusal)
+        .returns(epoch(), RawClient.Listed::mapEpoch);
     assertThat(await(scan)).isEqualTo(new Reply.Refused(Refusal.FORBIDDEN, epoch()));
   }
 

@@ -50,7 +50,8 @@ final class RawClient implements Receiver<CacheMessage> {
   /**
    * @param refusal null if the page came
    */
-  record Listed(Refusal refusal, long mapEpoch, long ageNanos, List<Reply.ListedKey> keys, boolean more) {}
+  record Listed(
+      Refusal refusal, long mapEpoch, long ageNanos, List<Reply.ListedKey> keys, boolean more) {}
 
   static final long PAGE_SECRET = 7;
 
@@ -156,7 +157,11 @@ final class RawClient implements Receiver<CacheMessage> {
     }
     Bytes value = valueOf(one, 0);
     return new Listed(
-        null, epoch, one.ageNanos(0), PageValue.rows(page.prefix(), value), PageValue.hasMore(value));
+        null,
+        epoch,
+        one.ageNanos(0),
+        PageValue.rows(page.prefix(), value),
+        PageValue.hasMore(value));
   }
 
   private static Bytes valueOf(AnswerBatch answers, int row) {

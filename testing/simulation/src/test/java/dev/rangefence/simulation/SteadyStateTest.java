@@ -24,7 +24,10 @@ class SteadyStateTest {
   @Test
   void serviceDependsOnlyOnThePresentConditions() {
     assertThat(
-            LongStream.concat(LongStream.rangeClosed(1, SEEDS), LongStream.rangeClosed(45, 48)).parallel().mapToObj(SteadyState::failureOf).toList())
+            LongStream.concat(LongStream.rangeClosed(1, SEEDS), LongStream.rangeClosed(45, 48))
+                .parallel()
+                .mapToObj(SteadyState::failureOf)
+                .toList())
         .as("what each seed breaks")
         .containsOnlyNulls();
   }
@@ -55,7 +58,10 @@ class SteadyStateTest {
                 .anyMatch(from ->
                     LongStream.range(from, from + SEEDS_AT_A_TIME)
                         .parallel()
-                        .anyMatch(seed -> String.valueOf(mutant.failureOf(SteadyState.class, seed)).startsWith(flow) && SteadyState.failureOf(seed) == null)))
+                        .anyMatch(seed ->
+                            String.valueOf(mutant.failureOf(SteadyState.class, seed))
+                                    .startsWith(flow)
+                                && SteadyState.failureOf(seed) == null)))
         .as("some seed finds the planted bug")
         .isTrue();
   }

@@ -229,7 +229,8 @@ final class Mover {
     } else if (!range.interval().equals(move.interval)) {
       finish(move, false);
     } else if (move.to == NOBODY && range.owner() == NOBODY && range.shownOwner() != move.from) {
-      // The leaver never served it, and the fencer may spare the server that did until it is placed.
+      // The leaver never served it, and the fencer may spare the server that did until it is
+      // placed.
       finish(move, true);
     } else if (range.owner() == move.to) {
       move.stage = Stage.GRANTING;
