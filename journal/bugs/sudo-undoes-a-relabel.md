@@ -8,6 +8,8 @@ An independent test of the operator's tools read this in the code, and two tests
 
 **Fix.** Root now leaves a replaced file to its owner. A node that may not read its label stops and says so, and changes nothing. A label with damaged contents is still written anew.
 
+**What failed.** The first fix kept only the owner. Another independent test gave nodes a keyring through its group, and a removed user could then still read. Root now keeps such a group, and its right to read.
+
 **Cost.** A node whose label root has already taken stays down until a `chown`.
 
-**Tests.** `DataFolderTest.aLabelThatRootReplacesIsStillTheNodes` and `aLabelThatTheNodeMayNotReadIsNotTakenForDamaged`. Both need root.
+**Tests.** `DataFolderTest.aLabelThatRootReplacesIsStillTheNodes` and the two after it. They need root.

@@ -9,6 +9,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 
 /** Writes small files that may hold secrets. */
@@ -30,12 +34,25 @@ public final class PrivateFiles {
     try (FileChannel entries = FileChannel.open(folder)) {
       Files.writeString(draft, text, WRITE, SYNC);
       if (Files.getAttribute(draft, OWNER).equals(ROOT) && Files.exists(file)) {
-        Files.setAttribute(draft, OWNER, Files.getAttribute(file, OWNER), NOFOLLOW_LINKS);
+        keepReaders(file, draft);
       }
       Files.move(draft, file, ATOMIC_MOVE);
       entries.force(true);
     } finally {
       Files.deleteIfExists(draft);
     }
+  }
+
+  /** A node may read the file as its owner, or through a group that it was given. */
+  private static void keepReaders(Path file, Path draft) throws IOException {
+    PosixFileAttributes former = Files.readAttributes(file, PosixFileAttributes.class);
+    PosixFileAttributeView next =
+        Files.getFileAttributeView(draft, PosixFileAttributeView.class, NOFOLLOW_LINKS);
+    if (!former.group().equals(next.readAttributes().group())
+        && former.permissions().contains(PosixFilePermission.GROUP_READ)) {
+      next.setGroup(former.group());
+      next.setPermissions(PosixFilePermissions.fromString("rw-r-----"));
+    }
+    next.setOwner(former.owner());
   }
 }

@@ -115,6 +115,18 @@ class DataFolderTest {
     assertThat(Files.getAttribute(label, "unix:uid")).isEqualTo(4321);
   }
 
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void andAFileThatItsGroupMayReadIsStillThatGroups() throws IOException {
+    Path file = Files.setAttribute(Files.createFile(folder.resolve("users")), "unix:gid", 4321);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+
+    PrivateFiles.replace(file, "");
+
+    assertThat(Files.getAttribute(file, "unix:gid")).isEqualTo(4321);
+    assertThat(modeOf(file)).isEqualTo("rw-r-----");
+  }
+
   /** The node runs without root's right to read everything. */
   @Test
   @EnabledIfSystemProperty(named = "user.name", matches = "root")

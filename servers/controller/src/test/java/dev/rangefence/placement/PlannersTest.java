@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the planners make of a plan and some reports. Each node's name is one letter. */
 final class PlannersTest {
@@ -228,6 +229,22 @@ final class PlannersTest {
     takes("a", 100, 900);
 
     pass(Duration.ofMinutes(4));
+
+    assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("b")));
+  }
+
+  @Test
+  @ExpectedToFail("one second in which its peers get fewer writes begins the count again")
+  void alsoIfThatLoadIsUneven() {
+    threeGroups();
+    takes("a", 100, 900);
+
+    for (int turn = 0; turn < 24; turn++) {
+      takes("bc", 50, 5);
+      pass(Duration.ofSeconds(2));
+      takes("bc", 110, 5);
+      pass(Duration.ofSeconds(8));
+    }
 
     assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("b")));
   }
