@@ -27,7 +27,7 @@ Seeds 700,001 to 701,500 and −700,700 to −700,001 of the simulation passed, 
 | DDL under the usual search path | A lead: the database's owner could shadow our types | [Real, and fixed](bugs/a-database-owner-shadows-our-types.md) |
 | Planted functions | Those with our own names still run | Open |
 | Event triggers | A read-only commit waits for a dump, and `ALTER EVENT TRIGGER` can fail | Open. Both came with fixes of worse bugs |
-| False stops for two histories | Nothing, in about 25 minutes on real processes | |
+| False stops for two histories | Nothing, in about 20 minutes on real processes. It tried no real rollback, which must stop the cluster | |
 | A slow node under light load | With random keys it still keeps its lead, since one uneven second begins the count again | Open. `PlannersTest.alsoIfThatLoadIsUneven` |
 | Files that root replaces | They lost their group | [Fixed](bugs/sudo-undoes-a-relabel.md) |
 | Promotions on PostgreSQL | Stale reads behind a proxy's two ports, a real promotion taken for a trial, and a trial host that still won | Fixed. No tester has tried those fixes |
@@ -55,6 +55,7 @@ The fifth stays. The simulation's links still admit a peer of 0.3, so no test ha
 - A host that was promoted for a trial is probably taken if the primary and the controllers both restart.
 - Always comparing with `inserted()` in `probe()` may close the late `synchronous_commit = off`.
 - `EndExchange.areGathered` is true while no group has a leader, so a stand-in might take the place of a real end.
+- With storage 250 ms away, a flood committed 630 writes in 20 s after a5a79e3d, and 1,102 on 298e35fa. That was one run each, under unequal load.
 - After one false stop, `disown` alone did not resume the cluster, and `recover` had to run again.
 - A drain of 1,387 tablets had not ended after 100 s. A new cluster at a removed controller's address once could not be created.
 - `TRUNCATE` of a detached partition that another role owns holds up fronted commits for 2.3 s.
