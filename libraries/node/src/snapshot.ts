@@ -7,6 +7,16 @@ type Send = (words: Key[]) => Promise<unknown>;
 
 export const CLAUSES_IN_A_COMMAND = 1024;
 
+const warned = new Set<string>();
+
+/** A function that returns early may leave helpers behind in every call. */
+function warnOnce(error: Error): void {
+  if (!warned.has(error.name)) {
+    warned.add(error.name);
+    process.emitWarning(`a helper outlived its Rangefence snapshot, and got ${error}`);
+  }
+}
+
 /** A rerun rejects calls that the function has not awaited yet. Node would exit on those. */
 function mayGoUnheard<T>(call: Promise<T>): Promise<T> {
   call.catch(() => {});
@@ -15,7 +25,7 @@ function mayGoUnheard<T>(call: Promise<T>): Promise<T> {
 
 /** One run's view. Calls that are made side by side travel as one step. */
 class Snapshot extends Reader {
-  readonly #rejections = new Rejections();
+  readonly #rejections = new Rejections(() => this.#isVoid());
   #changed = false;
   #ended = false;
   #threw = false;
@@ -49,23 +59,32 @@ class Snapshot extends Reader {
 
   protected async answer(clauses: Clause[]): Promise<Answers> {
     if (this.#ended) {
-      throw this.#excuse(new Error("a snapshot may be used only until its function has ended"));
+      return this.#fail(new Error("a snapshot may be used only until its function has ended"));
     }
     if (this.#waiting.push(clauses) === 1) {
       // The turn lets chains of promises of different lengths all get this far.
       const step = (): Promise<Answers> =>
         new Promise(setImmediate)
           .then(() => this.#step())
-          .catch((error) => Promise.reject(this.#excuse(error)));
+          .catch((error) => this.#fail(error));
       this.#lastStep = this.#lastStep.then(step, step);
     }
     return this.#lastStep as Promise<Answers>;
   }
 
-  /** Once the function has returned a result that stands, only Node can report a failure. */
-  #excuse(error: Error): Error {
-    const returned = this.#ended && !this.#changed && !this.#threw;
-    return returned ? error : this.#rejections.adopt(error);
+  /** Once the function has returned a result that stands, only a warning can report a failure. */
+  #fail(error: Error): Promise<never> {
+    if (this.#ended && !this.#isVoid()) {
+      return new Rejections(
+        () => false,
+        () => warnOnce(error),
+      ).raise(error);
+    }
+    return this.#rejections.raise(error);
+  }
+
+  #isVoid(): boolean {
+    return this.#changed || this.#threw;
   }
 
   async #step(): Promise<Answers> {
@@ -115,7 +134,7 @@ class Snapshot extends Reader {
 export async function readInSteps<T>(send: Send, reader: (view: Reader) => Promise<T>): Promise<T> {
   let view = new Snapshot(send, "0", new Map());
   for (;;) {
-    const standing = await view.run(reader);
+    const standing = await view.run(reader).finally(Rejections.leaveTurn);
     if (standing) {
       return standing.result;
     }

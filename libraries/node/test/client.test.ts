@@ -126,8 +126,16 @@ test("a change between steps runs the function again, even if it swallows the er
   deepEqual(seen.map(Number), [6, 6, 6]);
 });
 
+function runInAProcess(input: string, ...flags: string[]): string {
+  return String(execFileSync("node", [...flags, "--input-type=module"], { input, stdio: "pipe" }));
+}
+
 /** Runs a snapshot whose first key changes before `rest`, in a process that a rejection may end. */
-function rerunInAProcess(key: string, rest: (view: Reader) => Promise<unknown>): void {
+function rerunInAProcess(
+  key: string,
+  rest: (view: Reader) => Promise<unknown>,
+  ...flags: string[]
+): void {
   const input = `
     import { Client } from "rangefence";
     import { createClient } from "redis";
@@ -141,7 +149,7 @@ function rerunInAProcess(key: string, rest: (view: Reader) => Promise<unknown>):
     });
     await redis.close();
     process.stdout.write(String(runs));`;
-  equal(String(execFileSync("node", ["--input-type=module"], { input, stdio: "pipe" })), "2");
+  equal(runInAProcess(input, ...flags), "2");
 }
 
 test("a rerun does not end the process over reads that are not awaited yet", () => {
@@ -182,14 +190,73 @@ test("nor over helpers that wrap the error, clean up slowly, or read after the r
   });
 });
 
-test("nor over a helper whose error names no cause", {
-  todo: "it is like any other",
-}, () => {
+test("nor over a helper whose error names no cause", () => {
   rerunInAProcess("{unheard-replaced}", async (view) => {
     const second = view.get("b").catch(() => Promise.reject(new Error("replaced")));
     await view.get("a");
     await second;
   });
+});
+
+test("nor under Node's strictest rule, whatever becomes of the error", () => {
+  const replacing = async (view: Reader) => {
+    const pause = () => new Promise((resolve) => setTimeout(resolve, 100));
+    const helper = async (key: string) => {
+      try {
+        return await view.get(key);
+      } catch {
+        throw "forbidden";
+      }
+    };
+    for (const call of [
+      view.get("a"),
+      helper("b"),
+      Promise.any([Promise.reject(new Error("not an admin")), view.get("c")]),
+      pause().then(() => helper("d")),
+    ]) {
+      await call;
+    }
+  };
+  rerunInAProcess("{unheard-strict}", replacing, "--unhandled-rejections=strict");
+});
+
+test("nor over a helper that waits for something, and then replaces the error", {
+  todo: "by then it is like any other",
+}, () => {
+  rerunInAProcess("{unheard-slowly-replaced}", async (view) => {
+    const helper = async (key: string) => {
+      try {
+        await view.get(key);
+      } catch {
+        await new Promise((resolve) => setTimeout(resolve, 100));
+        throw new Error("replaced");
+      }
+    };
+    for (const call of ["a", "b"].map(helper)) {
+      await call;
+    }
+  });
+});
+
+test("helpers that read on after the function has returned get a warning, and no exit", () => {
+  const input = `
+    import { Client } from "rangefence";
+    import { createClient } from "redis";
+    const redis = await createClient({ url: process.env.GATEWAY_URL }).connect();
+    process.on("warning", (warning) => {
+      console.log(warning.message);
+      redis.destroy();
+    });
+    process.on("beforeExit", () => console.log("alive"));
+    const walk = async (view, depth) => {
+      await view.get("{early}" + depth).catch(() => Promise.reject(new Error("replaced")));
+      for (const call of depth > 0 ? [walk(view, depth - 1), walk(view, depth - 1)] : []) await call;
+      return true;
+    };
+    console.log(await new Client(redis).snapshot(async (view) => {
+      for (const call of [walk(view, 0), walk(view, 5)]) if (await call) return "allowed";
+    }));`;
+  match(runInAProcess(input), /^allowed\n[^\n]+function has ended\nalive\n$/);
 });
 
 test("a rejection of the function's own still ends the process, also in a rerun", () => {
@@ -206,7 +273,7 @@ function failInAProcess(use: (client: Client) => Promise<unknown>): string {
     process.on("unhandledRejection", (error) => { throw error; });
     process.on("warning", (warning) => { throw warning; });
     process.stdout.write(String(await (${use})(new Client(createClient())).catch(String)));`;
-  return String(execFileSync("node", ["--input-type=module"], { input, stdio: "pipe" }));
+  return runInAProcess(input);
 }
 
 test("a failed step fails the snapshot, and not the process", () => {
@@ -219,7 +286,39 @@ test("a failed step fails the snapshot, and not the process", () => {
   match(failInAProcess(inTurn), /^ReadError/);
 });
 
-test("it does so even if the function never awaits it", () => {
+test("nor does it end the process over a helper that replaces the error", () => {
+  const replacing = (failing: Client) =>
+    failing.snapshot(async (view) => {
+      const helper = (key: string) => view.get(key).catch(() => Promise.reject(new Error(key)));
+      for (const call of ["a", "b"].map(helper)) {
+        await call;
+      }
+    });
+  equal(failInAProcess(replacing), "Error: a");
+});
+
+test("a replaced error that the function never awaits fails the snapshot", () => {
+  const deaf = (failing: Client) =>
+    failing.snapshot(async (view) => {
+      view.get("ban").catch(() => Promise.reject(new Error("no word of a ban")));
+      await view.get("optional").catch(String);
+      return "allowed";
+    });
+  equal(failInAProcess(deaf), "Error: no word of a ban");
+});
+
+test("the caller's own rejection ends the process, though a read has just failed", () => {
+  const caller = async (failing: Client) => {
+    const careless = async () => {
+      await failing.snapshot((view) => view.get("a")).catch(String);
+      throw new Error("the caller's own");
+    };
+    void careless();
+  };
+  throws(() => failInAProcess(caller), /Error: the caller's own/);
+});
+
+test("a failed step fails the snapshot even if the function never awaits it", () => {
   const deaf = (failing: Client) =>
     failing.snapshot(async (view) => {
       const bans: unknown[] = [];
@@ -260,6 +359,16 @@ test("a read that fails after its function has returned is not hushed up", () =>
   throws(() => failInAProcess(hasty), /ReadError/);
 });
 
+test("but it does not end the process", () => {
+  const hasty = async (failing: Client) => {
+    process.removeAllListeners("warning");
+    const warning = new Promise((resolve) => process.on("warning", resolve));
+    await failing.snapshot(async (view) => void view.get("ban").then(String));
+    return warning;
+  };
+  match(failInAProcess(hasty), /outlived .* ReadError/);
+});
+
 test("a failed snapshot that nobody awaits still ends the process", () => {
   for (const careless of [
     async (failing: Client) => void failing.snapshot((view) => view.get("a")),
@@ -267,6 +376,8 @@ test("a failed snapshot that nobody awaits still ends the process", () => {
       void failing.snapshot((view) =>
         view.get("a").catch((cause) => Promise.reject(new Error("wrapped", { cause }))),
       ),
+    async (failing: Client) =>
+      void failing.snapshot((view) => view.get("a").catch((it) => Promise.reject(it.name))),
   ]) {
     throws(() => failInAProcess(careless), /ReadError/);
   }
