@@ -22,6 +22,7 @@ SECONDS = {name: float(time) for name, time in map(str.split, TIMES)}
 REAL_TIME = {
     r"\.(Alerts|Bench|Crash|Maintenance|RecordAndCheck)IT$": 8,  # A cluster under load.
     r"IT$": 4,
+    r"^raft/raft\.jraft\.": 4,  # Six groups side by side, which elect anew if they starve.
     r"^raft/|^postgres/|^front/": 2,  # They mostly wait.
 }
 

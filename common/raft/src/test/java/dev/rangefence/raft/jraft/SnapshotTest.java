@@ -41,6 +41,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SnapshotTest {
   private static final RaftSettings OFTEN = RaftSettings.defaults().withSnapshotLogBytes(100_000);
 
+  /** For a story that needs one term throughout, which a stall of a second would end. */
+  private static final RaftSettings ONE_TERM =
+      new RaftSettings(
+          Duration.ofSeconds(6),
+          TestGroup.PATIENCE,
+          OFTEN.snapshotLogBytes(),
+          OFTEN.replayBytes(),
+          OFTEN.scrubPause(),
+          OFTEN.reserveBytes());
+
   /** More entries than a newcomer may lack when it gets its vote. */
   private static final int BEYOND_THE_MARGIN = 300;
 
@@ -58,6 +68,9 @@ class SnapshotTest {
     /** Whether it stands for a release that summed whatever the disk held. */
     volatile boolean trusting;
 
+    /** From then on it checks as it opens. Otherwise only the next scrub would find it again. */
+    volatile boolean foundRot;
+
     @Override
     public void open(Path folder) throws IOException {
       super.open(folder);
@@ -70,6 +83,9 @@ class SnapshotTest {
         if (!Files.exists(home.resolve("table" + i))) {
           Files.write(home.resolve("table" + i), table(i));
         }
+      }
+      if (foundRot) {
+        fileCheck().verify("table2", home.resolve("table2"));
       }
     }
 
@@ -115,6 +131,7 @@ class SnapshotTest {
         if (!trusting
             && name.equals("table2")
             && !Arrays.equals(Files.readAllBytes(file), table(2))) {
+          foundRot = true;
           throw new DamagedException(file, "it has rotted");
         }
       };
@@ -212,7 +229,7 @@ class SnapshotTest {
   @Test
   void aCopyGoesOnFromTheSamePeerAfterAChangeOfLeader() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
-      TestNode late = group.others(group.leader()).getFirst();
+      TestNode late = group.others(group.holdTheLead()).getFirst();
       TestNode first = stickInACopy(group, late);
       TestNode heir =
           group.others(first).stream().filter(it -> !it.equals(late)).findAny().orElseThrow();
@@ -229,7 +246,7 @@ class SnapshotTest {
 
   @Test
   void aNewcomerThatBorrowedAnOlderSnapshotGetsNoVoteWhileItIsBehind() throws IOException {
-    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
+    try (TestGroup group = new TestGroup(root, 3, ONE_TERM, DurableDiary::new)) {
       group.write(BEYOND_THE_MARGIN, 0);
       outrunTheLog(group);
       TestNode first = group.leader();
@@ -294,7 +311,7 @@ class SnapshotTest {
   @Test
   void aCopyWhosePeerHasDiedIsMadeFromTheNewLeader() throws IOException {
     try (TestGroup group = new TestGroup(root, 5, OFTEN, DurableDiary::new)) {
-      TestNode late = group.others(group.leader()).getFirst();
+      TestNode late = group.others(group.holdTheLead()).getFirst();
       stickInACopy(group, late).kill();
       group.write(3, 10);
 
@@ -325,21 +342,24 @@ class SnapshotTest {
             };
     late.start();
     group.await("the copy to get stuck", () -> blocked.get() > 0);
-    return group.leader();
+    TestNode leader = group.leader();
+    group.freeTheLead();
+    return leader;
   }
 
   @Test
   void aLeaderWhoseSnapshotHasRottedDoesNotPassItOn() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
-      TestNode late = group.others(group.leader()).getFirst();
+      TestNode rotten = group.holdTheLead();
+      TestNode late = group.others(rotten).getFirst();
       late.kill();
       outrunTheLog(group);
-      TestNode rotten = group.leader();
       Path table = rotten.file("data/machine/table2");
       Files.write(table, new byte[] {1, 2, 3}, StandardOpenOption.WRITE);
 
       late.start();
-      group.await("the leader to find out", () -> rotten.trouble() != null);
+      group.await("the leader to find out", () -> hasStopped(rotten));
+      group.freeTheLead();
       group.write(5, 100);
       group.awaitAgreement();
       assertThat(table).hasBinaryContent(DurableDiary.table(2));
@@ -353,7 +373,9 @@ class SnapshotTest {
       Path table = rot(rotten);
       group.write(20, 20_000);
 
-      group.await("the leader to find out", () -> !rotten.replica.leading());
+      group.await(
+          "the leader to find out",
+          () -> ((DurableDiary) rotten.diary).foundRot && !rotten.replica.leading());
       group.write(5, 100);
       group.awaitAgreement();
       assertThat(table).hasBinaryContent(DurableDiary.table(2));
@@ -363,7 +385,7 @@ class SnapshotTest {
   @Test
   void rotThatAnEarlierReleaseSummedIsNotPassedOn() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
-      TestNode rotten = group.leader();
+      TestNode rotten = group.holdTheLead();
       TestNode late = group.others(rotten).getFirst();
       ((DurableDiary) rotten.diary).trusting = true;
       Path table = rot(rotten);
@@ -372,6 +394,8 @@ class SnapshotTest {
       ((DurableDiary) rotten.diary).trusting = false;
       late.start();
 
+      group.await("the leader to find out", () -> ((DurableDiary) rotten.diary).foundRot);
+      group.freeTheLead();
       group.await("a new copy", () -> rotten.diary.restores.get() > 0);
       group.awaitAgreement();
       assertThat(table).hasBinaryContent(DurableDiary.table(2));
@@ -442,6 +466,10 @@ class SnapshotTest {
     for (TestNode node : group.nodes) {
       node.start();
     }
+  }
+
+  private static boolean hasStopped(TestNode node) {
+    return String.valueOf(node.trouble()).contains("stopped by a fault");
   }
 
   private static Path rot(TestNode node) throws IOException {
@@ -588,11 +616,17 @@ class SnapshotTest {
     }
   }
 
-  /** Writes until each replica has taken three more snapshots, and so dropped its earlier log. */
+  /**
+   * Writes until each replica has dropped the log that it has now. For that it needs a snapshot of
+   * a later entry. The next one cuts the log there, and the third shows that the cut is done.
+   */
   static void outrunTheLog(TestGroup group) {
-    for (int round = 0; round < 3; round++) {
-      takeASnapshotEach(group);
+    long end = group.leader().replica.position().index();
+    while (group.others(null).stream().anyMatch(node -> lastSnapshot(node) <= end)) {
+      group.write(5, 20_000);
     }
+    takeASnapshotEach(group);
+    takeASnapshotEach(group);
   }
 
   private static void takeASnapshotEach(TestGroup group) {

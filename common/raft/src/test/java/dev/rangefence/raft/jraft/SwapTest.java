@@ -25,7 +25,7 @@ class SwapTest {
   void start(@TempDir Path root) throws IOException {
     group = new TestGroup(root);
     group.write(5, 0);
-    leader = group.leader();
+    leader = group.holdTheLead();
     leaving = group.others(leader).getFirst();
     newcomer = group.newNode();
     newcomer.open(group.founders());
@@ -78,8 +78,14 @@ class SwapTest {
           }
           return joint.get() && side.contains(call.from()) != side.contains(call.to());
         };
+    group.await("the joint entry", this::tryTheSwap);
+    group.freeTheLead();
+  }
+
+  /** A term that ends before the joint entry leaves takes the swap with it. */
+  private boolean tryTheSwap() {
     CompletableFuture<Boolean> swapped = leader.on(it -> it.swap(leaving.name, newcomer.member));
-    group.await("the joint entry", () -> joint.get() || swapped.isDone());
-    assertThat(joint).isTrue();
+    group.await("the swap", () -> joint.get() || swapped.isDone());
+    return joint.get();
   }
 }

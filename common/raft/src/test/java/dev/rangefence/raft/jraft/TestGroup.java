@@ -3,6 +3,7 @@ package dev.rangefence.raft.jraft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.rangefence.core.Address;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Outcome;
@@ -33,6 +34,9 @@ final class TestGroup implements AutoCloseable {
 
   /** Picks, by caller and message, requests and replies to lose. */
   volatile BiPredicate<TestNode, Object> losing = (caller, message) -> false;
+
+  /** While it is set, no other node's requests for votes arrive. */
+  private volatile TestNode onlyCandidate;
 
   private final Path root;
   private final int founders;
@@ -91,7 +95,16 @@ final class TestGroup implements AutoCloseable {
     return isCutOff(caller)
         || nodes.stream()
             .anyMatch(it -> it.member.address().equals(to) && (isCutOff(it) || it.firewalled))
+        || isARivalsCandidacy(caller, message)
         || losing.test(caller, message);
+  }
+
+  private boolean isARivalsCandidacy(TestNode caller, Object message) {
+    TestNode candidate = onlyCandidate;
+    return candidate != null
+        && !candidate.equals(caller)
+        && message instanceof RaftMessage.Call call
+        && call.request().message() instanceof RequestVoteRequest;
   }
 
   Duration delay(TestNode caller, Address to) {
@@ -105,6 +118,17 @@ final class TestGroup implements AutoCloseable {
   TestNode leader() {
     await("a leader", () -> findLeader().isPresent());
     return findLeader().orElseGet(this::leader);
+  }
+
+  /** Returns the leader. If a stall ends its term, it alone can win the next. */
+  TestNode holdTheLead() {
+    TestNode leader = leader();
+    onlyCandidate = leader;
+    return leader;
+  }
+
+  void freeTheLead() {
+    onlyCandidate = null;
   }
 
   /** The running nodes other than {@code node}. */
