@@ -26,7 +26,7 @@ A timer for each future would take a lock for each call. So a `Watchdog` looks e
 It leaves alone the calls that were made on the loop, whose callbacks may rely on running there. A write that it finds unsent is refused: if the loop sends it after all, it has expired (C10).
 The test that showed this used the simulated loop, whose clock stands still with it, so no fix that keeps simulations repeatable could pass it. `RealLoopTest` holds up a real one.
 
-Under Netty 4.1 a loop cannot be kept alive, since its class cannot be extended. An error inside Netty's own loop still ends a client there: its calls time out. A linked server notices, and stops.
+Netty 4.1's loops [needed another fix](#netty-41).
 A loop waits for up to 5 s for the memory to set a timer, which holds up whatever shares it.
 
 ## What the JVM does only once
@@ -50,6 +50,11 @@ The option moves the allocations that `FullHeapTest` fails, and that test passes
 
 ## Netty 4.1
 
-Not fixed. Its loop rethrows any `Error`, its class is final, and its channels accept no other. Its executor cannot run it again either, since the loop marks itself as shut down on its way out.
-A new loop would lose the old one's tasks, timers and links. A whole new client behind the same object would forget which writes were abandoned, and is impossible on an application's own loops.
-So its calls fail by their timeouts, and the application must build another. `LoopsTest` shows it.
+Its loop rethrows any `Error`, its class is final, and its channels accept no other. Its executor cannot run it again either, since the loop marks itself as shut down on its way out.
+A new loop would lose the old one's tasks, timers and links. A whole new client behind the same object would forget which writes were abandoned, and is impossible on an application's own loops. So we left it open for some releases.
+
+But the loop need not get that far out. Its first task now calls the loop's own `run` by reflection, and calls it again after a full heap (`OlderLoops`). Any other error ends the loop, as on 4.2.
+Cost: these loops start their threads when they are made. A socket's event that the error interrupted may be lost, which a client takes for a silent server.
+
+We ran eleven clients on Netty 4.1.135 with epoll, in a heap of 64 MB that was filled six times. In three runs without the fix, 3, 0 and 1 loops ended. In three runs with it, none did. One run of each with NIO lost none.
+`LoopsTest` throws the error inside a loop of the older kind. Its marked test had made that loop with Netty alone, so no fix of ours could reach it. It now makes it as `Sockets` does, and strikes three times.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.internal.NettyLoop;
+import dev.rangefence.net.internal.OlderLoops;
 import dev.rangefence.net.internal.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -11,14 +12,20 @@ import io.netty.channel.SelectStrategy;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.nio.channels.spi.SelectorProvider;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoopsTest {
+  private final Queue<Error> striking = new ConcurrentLinkedQueue<>();
+  private final BlockingQueue<Throwable> reported = new LinkedBlockingQueue<>();
+
   /** Repeated, since the task and the shutdown race to wake the loop. */
   @RepeatedTest(100)
   void aTaskQueuedBeforeClosingStillFindsItsLinksOpen() throws InterruptedException {
@@ -51,29 +58,51 @@ class LoopsTest {
     }
   }
 
-  /** Of the kind that {@link Sockets} makes on Netty 4.1. */
   @Test
-  @ExpectedToFail(
-      "on Netty 4.1, a full heap inside Netty's own loop ends that loop and its clients")
-  @SuppressWarnings({"deprecation", "FutureReturnValueIgnored"})
   void aLoopOfTheOlderKindOutlivesAFullHeap() throws InterruptedException {
-    CompletableFuture<Boolean> struck = new CompletableFuture<>();
-    SelectStrategy failsOnce =
+    EventLoopGroup group = olderLoop();
+    try {
+      for (int time = 0; time < 3; time++) {
+        Error full = new OutOfMemoryError("Java heap space");
+        group.execute(() -> striking.add(full));
+
+        assertThat(reported.poll(30, TimeUnit.SECONDS)).isSameAs(full);
+        assertThat(group.schedule(() -> true, 1, TimeUnit.MILLISECONDS).await(30, TimeUnit.SECONDS))
+            .isTrue();
+      }
+      assertThat(group.isShuttingDown()).isFalse();
+    } finally {
+      assertThat(group.shutdownGracefully(0, 0, TimeUnit.SECONDS).await(30, TimeUnit.SECONDS))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void butNoOtherError() throws InterruptedException {
+    EventLoopGroup group = olderLoop();
+    group.execute(() -> striking.add(new InternalError()));
+
+    assertThat(group.awaitTermination(30, TimeUnit.SECONDS)).isTrue();
+    assertThat(reported.remove()).hasCauseInstanceOf(InternalError.class);
+  }
+
+  /** Of the kind that {@link Sockets} makes on Netty 4.1. Errors strike inside Netty's own code. */
+  @SuppressWarnings("deprecation")
+  private EventLoopGroup olderLoop() {
+    SelectStrategy failing =
         (select, hasTasks) -> {
-          if (struck.complete(true)) {
-            throw new OutOfMemoryError("Java heap space");
+          if (!striking.isEmpty()) {
+            throw striking.remove();
           }
           return hasTasks ? select.get() : SelectStrategy.SELECT;
         };
-    EventLoopGroup group =
-        new NioEventLoopGroup(1, (Executor) null, SelectorProvider.provider(), () -> failsOnce);
-    try {
-      group.execute(() -> {});
-      struck.join();
-
-      assertThat(group.awaitTermination(5, TimeUnit.SECONDS)).as("it has ended").isFalse();
-    } finally {
-      group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-    }
+    ThreadFactory threads =
+        life -> {
+          Thread thread = new Thread(life);
+          thread.setUncaughtExceptionHandler((same, thrown) -> reported.add(thrown));
+          return thread;
+        };
+    return OlderLoops.makeLasting(
+        new NioEventLoopGroup(1, threads, SelectorProvider.provider(), () -> failing));
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loops that outlive an {@link Error} in Netty's own code, such as a full heap, which would end
- * their threads for good. Only Netty 4.2 allows this.
+ * their threads for good. Netty 4.1 needs {@link OlderLoops} instead.
  */
 final class LastingLoops extends MultiThreadIoEventLoopGroup {
   private LastingLoops(int count, ThreadFactory threads, IoHandlerFactory io) {

@@ -49,9 +49,9 @@ public final class Sockets {
     }
     // A conditional expression would name their common superclass, which 4.1 lacks.
     if (EPOLL) {
-      return new EpollEventLoopGroup(count, threads);
+      return OlderLoops.makeLasting(new EpollEventLoopGroup(count, threads));
     }
-    return new NioEventLoopGroup(count, threads);
+    return OlderLoops.makeLasting(new NioEventLoopGroup(count, threads));
   }
 
   /** Whether links on this loop get a {@link NativeSocket}. */
