@@ -16,6 +16,9 @@ Each user has a sampler of its own. With one for all, a flood of weightless samp
 ## Cost
 
 Suppose that the only Java clients that cannot reach a server are those of one user with prefixes, and that the controllers can dial it. It now keeps its ranges. Those clients go on reading through backups and writing through relays.
+No rule tells such a user from one who lies. Both send the same backup reads and complaints, and all that the cluster can check for itself is sound in both cases. Believing them would let one tenant move every tenant's ranges.
+Moving only the ranges that hold nothing but that user's keys would be safe. But keys are placed by hash, so any range may be shared.
+`ClosedPortTest.aServerLosesItsRangesIfItsOnlyUserCannotReachIt` shows the cost, and is expected to fail.
 Two users who act together can still get a server barred.
 
 ## Tests

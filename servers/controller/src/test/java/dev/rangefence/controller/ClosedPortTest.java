@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that takes no new connections, while its old clients keep it busy (L8). */
 class ClosedPortTest extends Story {
@@ -101,6 +102,14 @@ class ClosedPortTest extends Story {
 
     close(a);
     floodWithComplaintsOfA("sales");
+    assertThat(cluster.statusOf(a).ranges()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("an honest user's complaints look like those of one who only wants it barred")
+  void aServerLosesItsRangesIfItsOnlyUserCannotReachIt() {
+    floodWithComplaintsOfA("sales");
+
     assertThat(cluster.statusOf(a).ranges()).isZero();
   }
 
