@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -16,6 +17,9 @@ CORES = sorted(os.sched_getaffinity(0))
 
 # Only a job that hangs takes so long. A smaller machine gets more time.
 LIMIT_SECONDS = 15 * 60 * max(1, 32 // len(CORES))
+
+# How a test ends if it has met a known issue that shows only in some runs.
+MISSED_LIMIT = re.compile(r"Missed limit: (.*)")
 
 RUNNING: set[subprocess.Popen[bytes]] = set()
 
@@ -38,6 +42,7 @@ class Outcome:
     passed: int = 0
     skipped: int = 0
     failures: list[str] = field(default_factory=list)
+    missed_limits: list[str] = field(default_factory=list)
     lane: list[int] = field(default_factory=list)
     pressure: Pressure | None = None
 
@@ -114,5 +119,6 @@ def count_tests(report: Path, outcome: Outcome) -> None:
             outcome.failures.append(f"{test.get('name')}\n{(problems[0].text or '')[:3000]}")
         elif test.find("skipped") is not None:
             outcome.skipped += 1
+            outcome.missed_limits += MISSED_LIMIT.findall(test.findtext("skipped", ""))
         else:
             outcome.passed += 1

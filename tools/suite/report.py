@@ -25,6 +25,8 @@ def save_table(outcomes: list[Outcome], began: float, file: Path) -> None:
 def summary(outcomes: list[Outcome], phases: dict[str, float]) -> str:
     failed = [each for each in outcomes if each.failures]
     lines = [""]
+    for each in outcomes:
+        lines += [f"KNOWN ISSUE  {each.job.name}: {miss}" for miss in each.missed_limits]
     for each in failed:
         for failure in each.failures[:5]:
             lines += [f"--- {each.job.name}", textwrap.indent(failure, "    "), ""]

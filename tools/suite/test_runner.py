@@ -33,6 +33,11 @@ class OutcomesTest(unittest.TestCase):
         self.assertEqual(lines[-1], "1 passed, 2 failed, 1 skipped")
         self.assertEqual(lines[-5:-2], [f"    log: {outcome.log}", "    wrong", "    threw"])
 
+    def test_an_excused_limit_that_was_missed_is_named(self) -> None:
+        miss = "<testcase><skipped>Aborted: Missed limit: 4 s\nat a line</skipped></testcase>"
+        outcome = self.outcome(f"echo '<a>{miss}</a>' >TEST-a.xml")
+        self.assertIn("KNOWN ISSUE  it: 4 s", report.summary([outcome], {}).splitlines())
+
     def test_a_jvm_that_fails_after_its_tests_have_passed_fails(self) -> None:
         self.assertTrue(self.outcome("echo '<a><testcase/></a>' >TEST-a.xml; exit 1").failures)
 

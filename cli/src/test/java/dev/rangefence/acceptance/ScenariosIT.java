@@ -104,11 +104,14 @@ class ScenariosIT {
     return finding.get("claim").asText();
   }
 
-  /** Like a test that is expected to fail, it ends as aborted when it does. */
+  /**
+   * Like a test that is expected to fail, it ends as aborted when it does, and {@code bin/test-all}
+   * names the miss. The mark itself would fail each run that meets the limit.
+   */
   private static void showKnownIssue(List<JsonNode> findings) {
     JsonNode finding = only(findings, EXPECTED_TO_FAIL_AT_TIMES);
     if (!finding.get("ok").asBoolean()) {
-      abort("writes resumed after " + finding.get("evidence").asText() + ", not within 3 s");
+      abort("Missed limit: " + claimOf(finding) + ", but took " + finding.get("evidence").asText());
     }
   }
 

@@ -5,9 +5,11 @@ import static dev.rangefence.core.link.ClusterVersion.V0_3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.About;
+import dev.rangefence.raft.Member;
 import dev.rangefence.store.directory.StorageCounters;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.StorageOverview.Node;
@@ -16,6 +18,7 @@ import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -60,6 +63,17 @@ class ReleaseCheckTest {
             "up does not answer", "silent does not answer", "draining does not answer");
   }
 
+  /** A real link to release 0.3 never opens. */
+  @Test
+  void aFounderWhoseLinksAreRefusedAsTooOldIsNamedButOneThatHasNotStartedIsNot() {
+    start("old", Role.STORAGE, V0_3).refuseLinks(Closure.TOO_OLD);
+    List<Member> founders =
+        Stream.of("old", "absent").map(name -> new Member(name, SimWorld.addressOf(name))).toList();
+
+    assertThat(objectionsTo(ReleaseCheck.foundersOf(List.of(), founders)))
+        .containsExactly("old runs an older release");
+  }
+
   private SimProcess start(String name, Role role, ClusterVersion release) {
     SimProcess node = world.process(name, role).runRelease(release);
     node.answer(About.PROTOCOL, node.loop(), (_, _) -> new CompletableFuture<>());
@@ -73,8 +87,10 @@ class ReleaseCheckTest {
   private List<String> objections(SimProcess voter, Node... storage) {
     List<Address> voters = List.of(voter.address());
     StorageOverview overview = new StorageOverview(List.of(storage), List.of(), List.of(), true, 0);
-    return world.await(
-        leader.call(() ->
-            ReleaseCheck.outdated(leader, leader.loop(), ReleaseCheck.nodesOf(voters, overview))));
+    return objectionsTo(ReleaseCheck.nodesOf(voters, overview));
+  }
+
+  private List<String> objectionsTo(List<ReleaseCheck.Node> nodes) {
+    return world.await(leader.call(() -> ReleaseCheck.outdated(leader, leader.loop(), nodes)));
   }
 }

@@ -23,15 +23,35 @@ class TakeoverTest extends Story {
     cluster.runUntil(this::takenOver, QUICKLY);
   }
 
+  @Test
+  void alsoIfOtherServersHaveJustBeenLate() {
+    List.of(b, c).forEach(owner -> owner.process.pause());
+    cluster.runFor(seconds(4));
+    List.of(b, c).forEach(owner -> owner.process.resume());
+    cluster.runFor(seconds(2));
+
+    a.process.crash();
+    cluster.runUntil(this::takenOver, QUICKLY);
+  }
+
+  @Test
+  void andWithinThreeSecondsIfMessagesTakeUpTo100Ms(@TempDir Path disk) {
+    assertWritesResumeWithinThreeSeconds(Duration.ofMillis(100), disk);
+  }
+
   /** Each message takes up to 200 ms, as among cold processes that wait for a core. */
   @Test
   @ExpectedToFail(
       value = "the term and the grace leave 0.4 s for all the messages of a takeover",
       withExceptions = AssertionError.class)
   void andWithinThreeSecondsThoughMessagesAreSlow(@TempDir Path disk) {
+    assertWritesResumeWithinThreeSeconds(Duration.ofMillis(200), disk);
+  }
+
+  private void assertWritesResumeWithinThreeSeconds(Duration longestDelay, Path disk) {
     for (int phase = 0; phase < 10; phase++) {
       cluster = new ControlPlane(1, disk.resolve("" + phase), settings().withSharder(false), 3);
-      cluster.world.wires().delay("*", "*", Duration.ofMillis(200));
+      cluster.world.wires().delay("*", "*", longestDelay);
       cluster.runFor(seconds(2 + phase / 20.0));
       assertThat(ControlPlane.WATCHED).allMatch(cluster::takesWrites);
 
