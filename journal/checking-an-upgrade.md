@@ -33,4 +33,4 @@ Such a token may also be that of a move that was served and then forgotten, so i
 But forgetting needs a voter that restarts on an old disk. A controller that followed a working leader until under a second ago has left no time for that, so it now skips the token. Any other still rebuilds.
 Seeds 1 to 3 then passed on eight cores, with no failed write.
 
-On a machine with three to seven times more runnable threads than cores, the scenario fails even before the first node is upgraded, because the old cluster itself starves. It needs its eight cores.
+On a machine with three to seven times more runnable threads than cores, the scenario fails even before the first node is upgraded, because the old cluster itself starves. It then needed its eight cores, and [now has sixteen](bugs/the-fault-proxy-starves-new-connections.md#sixteen-cores-for-upgrade).
