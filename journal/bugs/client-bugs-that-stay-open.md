@@ -27,6 +27,7 @@ Spring looks only at the reply to `MULTI`, which is due before the gateway has s
 |---|---|---|
 | An `RF.STEP` read whose choice of keys always changes | Owners would have to pause writes between two commands, on the word of a token that the caller can make up. Any reader could then hold up revocations while doing no work. The read fails at its timeout, and is never wrong | `ExactReadsTest` |
 | Readers that stall hold the memory for large replies for 5 s | Until it goes on, a client that pauses looks like one that has stopped. A reply that has begun can only be finished or its connection closed, and [closing sooner](../paused-readers.md) made libraries resend writes | `MemoryTest` |
-| A small read waits behind a snapshot of tens of thousands of steps | It needs a line for each caller on each link, on the path of every read | `WideReadsTest` |
+| A small read waits behind a snapshot's step of tens of thousands of keys | It needs a line for each caller on each link, on the path of every read | `WideReadsTest` |
+| One prefix of 40,000 keys times out at a round trip of 40 ms | Each page begins at the last key of the one before. Servers refuse larger pages, so those need a new message, and new limits on the pages that servers keep and lease | `ExactReadsTest` |
 | A successor with slow clocks that is founded within seconds | [Today's messages cannot tell it](a-successor-with-slow-clocks-is-not-followed.md) from a cluster that ran beside ours, whose data must never be read | `ClusterTrackerTest` |
 | A full heap breaks a library's class at its first use | Over a hundred initializers of Netty and the JDK run for the first link and write. A list would differ with each release of either, and cannot name the classes that the JDK generates. Only a real exchange runs them all, and `build()` waits for none | `OwnProcessTest` |

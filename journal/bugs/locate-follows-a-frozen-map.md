@@ -18,3 +18,6 @@ We first did this in every client, which also made the very first call fresh. Bu
 Pinging a second server each second was the other design. It would cost messages for ever, and the pings would keep read leases alive.
 
 Test: `LocateTest.betweenItsCallsItFollowsEachMoveAtOnce`. A client's very first call can still get a drained server's map, and that test is expected to fail.
+
+We then asked the second server only once a client had made no call for a second, which spares busy clients. That made the marked test pass, and failed `ReadsTest.anIdleClientSendsNothing`.
+A first call that does not wait can be fresh only if the client has asked before it knew that it would locate. We kept the silence, since every client would pay for a hint that few use.

@@ -37,3 +37,8 @@ The owner cannot just drop such deletes, since in Java they fence a late first g
 So the gateway checks that each has a value. If one has none, it asks the owner about all of them by checks alone, and commits again with those only checked. Keys past a batch's 1,024 checks are still deleted blindly.
 
 Tests: `TransactionsTest`.
+
+## A failed `WATCH`, today
+
+The guesses above are gone, so the next `EXEC` after a failed `WATCH` always fails. No rule can spare the pool's next user while `WATCH` answers with an error: a client that ignores the error sends the same bytes.
+The exact way out is to answer `OK`, and to fail that transaction's `EXEC`. We did not take it. An error there is one that Spring hides, and a null would claim a change that nobody made, at which libraries try again without end. The present failure is loud, happens once, and applies nothing.

@@ -42,6 +42,9 @@ final class SnapshotRun implements Snapshot {
   /** How long a step that has its answers waits for later steps, which it may not need. */
   private static final long GATHERING_NANOS = 1_000_000;
 
+  /** The client's other reads wait behind these. More would only fill the links' queues. */
+  private static final int MAX_STEPS_READING_AHEAD = 8192;
+
   /** Makes the answer at {@code index} of a step from its slot. */
   private interface Shower<E> {
     E show(int slot, int index);
@@ -208,8 +211,13 @@ final class SnapshotRun implements Snapshot {
       if (lastStep.isDone() || fresh.length == 0) {
         step = CompletableFuture.allOf(lastStep, unlocked).thenCompose(none -> prove(fresh, show));
       } else {
+        int makesWay = waiting.size() - MAX_STEPS_READING_AHEAD;
+        CompletableFuture<?> mayRead =
+            makesWay < 0
+                ? unlocked
+                : CompletableFuture.allOf(unlocked, waiting.get(makesWay).answers);
         CompletableFuture<ReadSet> ahead =
-            unlocked.thenCompose(now -> begin(query(newSet(fresh), this::keepAhead), fresh));
+            mayRead.thenCompose(now -> begin(query(newSet(fresh), this::keepAhead), fresh));
         int upTo = slotCount;
         step =
             CompletableFuture.allOf(lastStep, ahead)

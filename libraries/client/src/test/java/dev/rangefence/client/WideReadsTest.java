@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -184,20 +185,48 @@ final class WideReadsTest {
   }
 
   @Test
-  @ExpectedToFail("a client's reads wait in one line for each server, however many one caller has")
   void aSmallReadDoesNotWaitForMostOfAHugeSnapshot() {
+    assertSmallReadOvertakes((view, keys) ->
+        CompletableFuture.allOf(
+            keys.stream().map(view::getAsync).toArray(CompletableFuture<?>[]::new)));
+  }
+
+  @Test
+  @ExpectedToFail("all the keys of one step join the line for their servers at once")
+  void norForMostOfOneHugeStep() {
+    assertSmallReadOvertakes(Snapshot::getAllAsync);
+  }
+
+  private void assertSmallReadOvertakes(
+      BiFunction<Snapshot, List<Key>, CompletableFuture<?>> reader) {
     RangefenceClient client = cluster.client(it -> it.copies(Copies.NONE));
     List<Key> keys = fill("k", 20_000, "v");
     world.runFor(ofMillis(100));
-    client.snapshotAsync(view ->
-        CompletableFuture.allOf(
-            keys.stream().map(view::getAsync).toArray(CompletableFuture<?>[]::new)));
+    CompletableFuture<?> huge = client.snapshotAsync(view -> reader.apply(view, keys));
 
     world.await(client.getAsync(Key.of("small")));
 
     assertThat(cluster.heard(Request.Read.class).mapToInt(read -> read.asks().size()).sum())
         .as("keys that were asked for first")
         .isLessThan(keys.size() / 2);
+    world.await(huge);
+  }
+
+  @Test
+  void aHugeSnapshotWhoseFirstKeyChangesMeanwhileIsStillOfOneInstant() {
+    RangefenceClient client = cluster.client(it -> it.copies(Copies.NONE));
+    List<Key> keys = fill("k", 20_000, "v");
+    CompletableFuture<List<Versioned>> read =
+        client.snapshotAsync(view -> {
+          var steps = keys.stream().map(view::getAsync).toList();
+          return CompletableFuture.allOf(steps.toArray(new CompletableFuture<?>[0]))
+              .thenApply(none -> steps.stream().map(CompletableFuture::join).toList());
+        });
+    world.runUntil(() -> cluster.heard(Request.Read.class).count() > 20, ofMillis(900));
+    cluster.set(keys.get(1), "new");
+    cluster.set(keys.get(keys.size() - 1), "new");
+
+    assertThat(world.await(read)).isEqualTo(keys.stream().map(cluster::get).toList());
   }
 
   @Test
