@@ -1,38 +1,94 @@
 /*
- * A fronted key's value is in memory only if the standby has it (F5).
+ * A fronted key's value is in memory only if the primary's disk and the standby have it (F5).
  *
- * front.pml shows that an entry is fresh, so here a fill is one step, and so is a drop with its commit.
- * A value is the position of its commit in the log.
+ * A value is the position of its commit in the log. A writer may turn asynchronous at any moment before
+ * its commit, so nothing is known of when that is flushed. front.pml shows that an entry is fresh.
+ *
+ *   ALONE   there is no standby
  */
 #define NONE 255
+#define LAST 4
 
 byte logged, flushed, replicated, value;
 byte entry = NONE, firstSight = NONE;
+bool intent, filling, seenAsynchronous;
+
+#ifdef ALONE
+#define SURVIVES flushed
+#else
+#define SURVIVES replicated
+#endif
+#if defined(ALONE) && defined(BUG_DISK_IS_NO_STANDBY)
+#define REACHED NONE
+#else
+#define REACHED SURVIVES
+#endif
+#if defined(BUG_JUDGED_BY_THE_FLUSH)
+#define WRITTEN flushed
+#elif defined(BUG_TRUSTS_THE_WRITERS_SETTING)
+#define WRITTEN (seenAsynchronous -> logged : flushed)
+#else
+#define WRITTEN logged
+#endif
 
 active proctype database() {
 end:
   do
-  :: atomic { logged < 4 -> logged++ } /* Another table's commit. */
-  :: atomic { logged < 4 -> logged++; value = logged; entry = NONE;
-#ifndef BUG_DROP_KEEPS_SIGHT
-       firstSight = NONE;
+  :: atomic { logged < LAST -> logged++ } /* Any other record. */
+  :: flushed = logged
+#ifndef ALONE
+  :: atomic { replicated < flushed -> replicated++ }
 #endif
-#ifndef BUG_COMMIT_BEFORE_FLUSH
-       flushed = logged
+  od
+}
+
+active proctype writer() {
+  bool asynchronous;
+end:
+  do
+  :: atomic {
+       if :: asynchronous = true :: asynchronous = false fi;
+       intent = true; seenAsynchronous = seenAsynchronous || asynchronous
+     }
+     atomic { /* The drop, after which none of our code runs. */
+       entry = NONE; filling = false;
+#ifndef BUG_DROP_KEEPS_SIGHT
+       firstSight = NONE
 #endif
      }
-  :: flushed = logged
-  :: atomic { replicated < flushed -> replicated++ }
+     if :: asynchronous = true :: skip fi;
+     atomic {
+       if
+       :: logged < LAST -> logged++; value = logged; flushed = (asynchronous -> flushed : logged)
+       :: skip /* It aborts. */
+       fi
+     }
+     intent = false
   od
 }
 
 active proctype owner() {
+  bool free, entry_survives;
+  byte written, reached, got;
 end:
   do
-  :: atomic { entry == NONE ->
-       if :: firstSight == NONE -> firstSight = flushed :: else fi;
-       if :: replicated >= firstSight -> entry = value; firstSight = NONE :: else fi;
-       assert(entry == NONE || entry <= replicated)
+  :: atomic { entry == NONE -> filling = true }
+#ifdef BUG_POSITION_BEFORE_PROBE
+     written = WRITTEN; free = !intent;
+#else
+     free = !intent; written = WRITTEN;
+#endif
+     reached = REACHED;
+     got = value;
+     atomic {
+       if
+       :: free && filling ->
+          firstSight = (firstSight == NONE -> written : firstSight);
+          if :: reached >= firstSight -> entry = got; firstSight = NONE :: else fi
+       :: else
+       fi;
+       if :: entry != NONE && entry > SURVIVES -> assert(entry_survives) :: else fi;
+       filling = false; free = false; written = 0; reached = 0; got = 0
      }
   od
 }

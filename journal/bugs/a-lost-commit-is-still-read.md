@@ -7,6 +7,7 @@ The manual admitted it, and an independent test showed it on real processes: aft
 A hit asks nobody, so the only way is never to keep a value that a successor may lack.
 
 - **A crash.** A writer of a fronted table now waits for the local flush, even with `synchronous_commit = off`. The commit that opens a generation flushes all DDL before it. An unlogged table is not kept.
+  That [was not enough](a-late-asynchronous-commit-is-read.md), and we later built the second option below as well.
 - **A fail-over.** The probe gives the primary's flushed position, and the lowest of the streaming standbys'. A value is kept only if the second has reached the first.
   On a busy database that is seldom so. The owner therefore remembers the position of a key's first fill, forgets it at a drop, and judges later fills by it.
 

@@ -1,6 +1,6 @@
 # A subscription or a refresh lost fronted keys, which stayed stale
 
-Status: fixed. Tests: `RestrictedWritersTest`.
+Status: fixed. Tests: `RestrictedWritersTest`, and the model `front-restricted`.
 
 An independent test had a subscription on PostgreSQL 18 write a superuser's partition, and then revoke a grant. The grant was served for good. So was one that a materialized view's query had deleted.
 In other orders the subscription failed at each try, and 40,000 rows filled the table of locks.
@@ -26,8 +26,4 @@ The cost is a cursor and a subtransaction without an id for each key.
 
 Our `synchronous_commit = local` is taken back too, and nothing of ours runs at such a commit. Two independent tests crashed the database and then read the lost commit.
 
-Such a writer now sets a sequence, for good. The probe then treats the primary's disk as [it treats a standby](a-lost-commit-is-still-read.md): a value is kept only once the log is flushed as far as it was written at the first fill.
-In such a database a key may take more misses. If nothing commits, PostgreSQL may take 15 s to flush.
-
-Still open: a writer may turn `synchronous_commit` off after its keys were dropped, as after `SET CONSTRAINTS ALL IMMEDIATE`. `soDoesThatOfAWriterThatTurnsAsynchronousAfterItsDrop` is expected to fail.
-To treat the disk as a standby in every database should close that, at the cost above. We have not tried it.
+At first such a writer set a sequence, after which the probe treated the primary's disk as a standby. That missed [a writer that turns asynchronous later](a-late-asynchronous-commit-is-read.md), so the probe now always does.

@@ -91,13 +91,13 @@ begin
 end $$;
 
 -- For each key, the generation in which a value may be kept that a LATER statement reads, or 0.
--- The commits that made such a value are in the log before the position "written".
+-- The commits that made such a value are in the log before the position "written". Any writer may turn
+-- synchronous_commit off after the last of our code has run, so the primary's own disk counts as a standby.
 create function probe(keys text[], out keepable bigint[], out written bigint, out replicated bigint)
 language plpgsql set search_path from current as $$
 declare
   generation bigint;
   secret bigint;
-  may_be_unflushed boolean;
 begin
   keepable := array_fill(0, array[cardinality(keys)]);
   begin
@@ -107,14 +107,9 @@ begin
     for n in 1 .. cardinality(keys) loop
       if pg_try_advisory_xact_lock(intent(convert_to(keys[n], 'UTF8'), secret)) then keepable[n] := generation; end if;
     end loop;
-    may_be_unflushed := pg_sequence_last_value('unflushed') is not null;
     raise sqlstate 'RF999';
   exception when sqlstate 'RF999' or lock_not_available then
-    written := pg_current_wal_flush_lsn() - '0/0';
-    replicated := coalesce(replicated(), 0);
-    if may_be_unflushed then -- The primary's own disk then counts as a standby.
-      replicated := least(replicated, written);
-      written := inserted();
-    end if;
+    written := inserted();
+    replicated := least(coalesce(replicated(), 0), pg_current_wal_flush_lsn() - '0/0');
   end;
 end $$;

@@ -10,8 +10,8 @@ create sequence state minvalue -9223372036854775808;
 -- It hides the keys in the locks, which every user can see.
 create sequence secret;
 
--- It is set for good once a writer could not be made to wait for the disk.
-create sequence unflushed;
+-- Its value means nothing. A commit that has set it flushes the log.
+create sequence flusher;
 
 -- The last generation that was opened. A crash or a promotion, which may lose commits, empties it.
 create unlogged table opened_here(state bigint, cluster bigint, shape bigint, tripwire oid);

@@ -43,9 +43,6 @@ begin
   -- No longer key can be read.
   if key is null or length(key) > 508 or strpos(list, ',' || item || ',') > 0 then return; end if;
   if is_restricted() then
-    if current_setting('synchronous_commit') = 'off' and pg_sequence_last_value('unflushed') is null then
-      done := setval('unflushed', 1);
-    end if;
     if tally('intents') <= 32 then -- The count may have been taken back.
       done := set_config('rangefence_front.intents', count(*)::text, true) from pg_locks
         where pid = pg_backend_pid() and locktype = 'advisory' and mode = 'ShareLock';
@@ -73,6 +70,17 @@ create function lose_key(name text) returns void language plpgsql as $$
 begin
   lock table open_ddl in row exclusive mode;
   if state() <= 0 or opening()::jsonb -> 'kept' @> to_jsonb(name) then perform suspend(); end if;
+end $$;
+
+-- A partition keeps its trigger when it is detached. The table's name comes from the latest catalog, whatever
+-- the snapshot. No generation opens under this lock, so the name cannot come to stand for it unnoticed.
+create function truncated(name text, part regclass, fronted_table text[]) returns void language plpgsql as $$
+begin
+  lock table open_ddl in row exclusive mode;
+  if fronted_table = (pg_identify_object_as_address('pg_class'::regclass,
+      coalesce(pg_partition_root(part), part), 0)).object_names then
+    perform lose_key(name);
+  end if;
 end $$;
 
 create function intent(key bytea, secret bigint) returns bigint language sql immutable
@@ -111,7 +119,7 @@ declare
   has_all boolean;
   done text;
 begin
-  -- A crash could otherwise take back a value that is in memory (F5).
+  -- The new values could otherwise not be kept until a later flush (F5).
   if current_setting('synchronous_commit') = 'off' then set local synchronous_commit = local; end if;
   if list = '' then
     lock table all_keys in row exclusive mode;

@@ -9,11 +9,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A security-restricted operation may defer no trigger, and its settings are taken back. */
 final class RestrictedWritersTest extends Stage {
   private static final String REFRESH = "; refresh materialized view summary;";
+
+  /** It deletes no file, for which PostgreSQL would flush the commit by itself. */
+  private static final String CONCURRENTLY = "; refresh materialized view concurrently summary;";
+
   private static final String INSERT = "insert into grants values (3)";
   private static final String DELETE = "delete from grants where securable = 2";
 
@@ -64,12 +67,49 @@ final class RestrictedWritersTest extends Stage {
         .contains("t");
   }
 
-  @Test
-  @ExpectedToFail("our setting is taken back too, and none of our code runs at the commit")
-  void itsCommitWaitsForTheDisk() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "set synchronous_commit = off; begin" + CONCURRENTLY + "set constraints all immediate",
+        "begin" + CONCURRENTLY + "set local synchronous_commit = off",
+        "begin; select sweep(); set constraints all immediate; set synchronous_commit = off",
+        "begin; select sweep(); insert into hurry default values"
+      })
+  void aCrashLosesNoCommitWhoseValueMayBeKept(String statements) throws Exception {
     sweepBy(DELETE);
-    write(owner, "set synchronous_commit = off; begin" + REFRESH + "set constraints all immediate");
-    assertThat(owner.text("show synchronous_commit")).contains("local");
+    write(owner, "begin" + REFRESH + "insert into grants values (2); commit");
+    owner.run(
+        """
+        create unique index on summary(sweep);
+        create table hurry();
+        create function hurry() returns trigger language plpgsql
+          as $$ begin set local synchronous_commit = off; return null; end $$;
+        create constraint trigger hurry after insert on hurry initially deferred
+          for each row execute function hurry()
+        """);
+    slowDownTheLog();
+    write(owner, statements + "; commit");
+    Filled filled = fill("acl/2");
+    assertThat(filled.value().toUtf8()).isEqualTo("[]");
+
+    server.close();
+    server = start("primary", 0);
+    boolean lost = login("owner").text("select 1 from grants where securable = 2").isPresent();
+    assertThat(lost && filled.replicated() >= filled.written()).as("lost and kept").isFalse();
+  }
+
+  @Test
+  void theRelayFlushesTheLogOfAQuietDatabase() throws Exception {
+    slowDownTheLog();
+    owner.run("begin; create table other()");
+    long written = fill("acl/1").written();
+    reopen();
+    assertThat(fill("acl/1").replicated()).isGreaterThanOrEqualTo(written);
+  }
+
+  private static void slowDownTheLog() {
+    server.sql("alter system set wal_writer_delay = '10s'");
+    server.sql("select pg_reload_conf()");
   }
 
   @Test
@@ -87,7 +127,6 @@ final class RestrictedWritersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("none of our code runs after the setting has changed")
   void soDoesThatOfAWriterThatTurnsAsynchronousAfterItsDrop() throws Exception {
     write(owner, "begin;" + DELETE + "; set constraints all immediate");
     owner.run("set local synchronous_commit = off; commit");
