@@ -9,6 +9,7 @@
 
 /* The catalog. "row" is the version of the table's row in pg_class, and "shape" that of its triggers. */
 bool armed, hasTriggers, paused;
+bool away; /* It has its triggers, but is detached, or its parent has another name. */
 byte row, shape;
 
 /* A generation that leaves the table out was opened on the shape 0. */
@@ -16,7 +17,7 @@ bool open = true;
 byte openedOn;
 bool openDdl, tableLock;
 
-#define SHAPE (armed && !paused -> shape : 0)
+#define SHAPE (armed && !paused && !away -> shape : 0)
 
 active proctype others() {
   if :: atomic { !tableLock -> hasTriggers = true; row++ } /* The user's own. */ :: skip fi;
@@ -29,15 +30,16 @@ end:
   :: atomic { !tableLock && armed && !paused -> open = false; paused = true }
   :: atomic { !tableLock && row < CHANGES -> row++ } /* GRANT */
   :: atomic { armed && paused -> open = false; paused = false } /* Its schema gets its name back, with no lock. */
+  :: atomic { armed -> open = false; away = !away }
   :: open = false
   :: atomic { !open && !openDdl -> open = true; openedOn = SHAPE }
   od
 }
 
 active proctype transaction() {
-  bool old, sawArmed, sawTriggers, mayBeArmed, replaced, seesItsChange;
+  bool old, sawArmed, sawTriggers, mayBeArmed, replaced, seesItsChange, sawAway;
   byte sawRow, sawShape;
-  atomic { sawArmed = armed; sawTriggers = hasTriggers; sawRow = row; sawShape = SHAPE }
+  atomic { sawArmed = armed; sawTriggers = hasTriggers; sawRow = row; sawShape = SHAPE; sawAway = away }
   tableLock = true;
   if
   :: /* TRUNCATE fires the table's trigger. */
@@ -46,7 +48,10 @@ active proctype transaction() {
 #ifndef BUG_TRUNCATE_LETS_ONE_OPEN
         openDdl = true;
 #endif
-        open = open && openedOn == 0
+#ifndef BUG_TRUNCATE_ASKS_ITS_SNAPSHOT
+        sawAway = away;
+#endif
+        open = open && (sawAway || openedOn == 0)
      :: else
      fi
   :: openDdl = true;

@@ -11,7 +11,8 @@ We did not move the DDL before the seal, since our own event trigger would then 
 A trigger that refused all DDL still kept tables out of memory. We found no record that can replace the function's text: a restore sets a sequence back, a snapshot hides a row, and any reader can block a relation's new file.
 So if the relay's DDL is refused, the guard runs it with `session_replication_role = replica`. It runs that one statement, whose body is a comment. A trigger on a view starts it, since a restore can lose a grant.
 
-The guard first declined while any trigger of the user's would fire all the same, since that would run as a superuser. It now disables those around the statement, within its transaction. An `ALTER EVENT TRIGGER` in those milliseconds fails, as an independent test showed. `oneThatIsEnabledAlwaysMayBeAlteredDuringAnOpening` is expected to fail.
+The guard first declined while any trigger of the user's would fire all the same, since that would run as a superuser. It now disables those around the statement, within its transaction. An `ALTER EVENT TRIGGER` in those milliseconds failed, as an independent test showed: it had read the row before it waited for ours.
+The guard now first locks `pg_event_trigger`, so that command waits before it reads (`oneThatIsEnabledAlwaysMayBeAlteredDuringAnOpening`). If the guard does not get the lock in 500 ms, the relay runs the DDL itself.
 
 ## A trigger that writes a fronted table
 

@@ -34,7 +34,7 @@ begin
     format($body$
       declare was text; became text; done text;
       begin
-        if tg_op = 'TRUNCATE' then perform lose_key(%4$L); return null; end if;
+        if tg_op = 'TRUNCATE' then perform truncated(%4$L, tg_relid, %5$L); return null; end if;
         begin
           was := %1$s;
           became := %2$s;
@@ -52,33 +52,14 @@ begin
         return null;
       end $body$,
       key_expression(f, 'old'), key_expression(f, 'new'),
-      format('select %s, %s', key_expression(f, '($1)'), key_expression(f, '($2)')), f.name)));
+      format('select %s, %s', key_expression(f, '($1)'), key_expression(f, '($2)')), f.name,
+      array[f.schema_name, f.table_name])));
 end $$;
 
 -- The owner of a table could make this role run its code, in a cast or a view.
 create function is_owned(f fronted) returns boolean language sql stable
   return not exists (select from tree(f) part join pg_class c on c.oid = part
     where not (pg_has_role(relowner, current_user, 'member') and pg_has_role(relowner, 'usage')));
-
--- Makes or mends the triggers. Its lock waits for the transactions that wrote without them.
-create function arm(f fronted) returns void language plpgsql as $$
-declare
-  former regclass;
-begin
-  execute format('lock table %s in share row exclusive mode', table_of(f));
-  -- A table that had the name before may be a partition by now, and its trigger would be in the way.
-  -- So would the deferred trigger that a table's dump from 0.4.0 brings.
-  for former in select tgrelid from pg_trigger join pg_class c on c.oid = tgrelid
-      where tgname = trigger_name(f, 'row') and tgparentid = 0 and (tgrelid <> table_of(f)::regclass or tgdeferrable)
-        and pg_has_role(relowner, 'usage') loop
-    perform run_ddl(format('drop trigger %I on %s', trigger_name(f, 'row'), former));
-  end loop;
-  perform run_ddl(format('create or replace trigger %I after insert or update or delete on %s
-    for each row execute function rangefence_front.%I()', trigger_name(f, 'row'), table_of(f), 'changed_' || f.name));
-  perform arm_truncate(f, part, 'truncate') from unnest(array(select tree(f))) part;
-  perform run_ddl(format('alter table %s %s trigger %I',
-    table_of(f), case when f.paused then 'disable' else 'enable always' end, trigger_name(f, 'row')));
-end $$;
 
 create function resume(wanted text) returns void language plpgsql set search_path from current as $$
 declare
@@ -103,7 +84,7 @@ begin
   perform save(f);
 end $$;
 
--- Fronts again what the schema that this one replaces had fronted.
+-- Fronts again what the schema that this one replaces had fronted. It leaves other roles' tables to arm_again().
 create function adopt(definitions json[], changes_hands boolean) returns void
 language plpgsql set search_path from current as $$
 declare
@@ -118,9 +99,6 @@ begin
       raise warning 'sql/% is not served from memory: %', f.name, unfitness(f);
     elsif is_owned(f) then
       perform arm(f);
-    else
-      raise warning 'sql/% is not served from memory: % does not own % and its partitions',
-        f.name, current_user, table_of(f);
     end if;
   end loop;
   perform shut_others_out();

@@ -25,6 +25,22 @@ exception when others then
   return 0; -- Writers then sleep through each closing.
 end $$;
 
+-- For trip(), where event triggers see a REINDEX. Only the fronting role can take that lock, and in a read-only
+-- transaction no code that it may have put in the index can run other DDL unseen.
+create function trip_unseen() returns void language plpgsql security definer set search_path from current as $$
+declare
+  was text := current_setting('event_triggers', true);
+begin
+  if not current_setting('transaction_read_only')::boolean or not exists (select from pg_locks
+      where pid = pg_backend_pid() and relation = 'rangefence_front.lease_lock'::regclass
+        and mode = 'ShareUpdateExclusiveLock') then
+    raise insufficient_privilege using message = 'permission denied for the tripwire';
+  end if;
+  perform set_config('event_triggers', 'off', true);
+  reindex index rangefence_front.tripwire;
+  perform set_config('event_triggers', was, true);
+end $$;
+
 -- The record changes nobody's schema, so it runs as replication does, where ordinary event triggers do not fire.
 -- The others would run with this function's rights, so they are off for that statement, which no other session sees.
 -- Unlike a cast, concat() runs no function that the view's owner wrote.
@@ -32,14 +48,17 @@ create function record_opening() returns trigger language plpgsql security defin
 declare
   opening jsonb := concat(new.opening)::jsonb;
   was text := current_setting('session_replication_role');
-  eager pg_event_trigger[] := array(select t from pg_event_trigger t
-    where evtenabled in ('A', 'R') and not starts_with(evtname, 'rangefence_'));
+  eager pg_event_trigger[];
   one pg_event_trigger;
 begin
   if tg_relid <> 'rangefence_front.next_opening'::regclass
       or current_setting('transaction_isolation') <> 'read committed' then
     raise insufficient_privilege;
   end if;
+  -- Another session's ALTER EVENT TRIGGER waits here. It would fail if it waited for a row that we have changed.
+  lock table pg_event_trigger in share row exclusive mode;
+  eager := array(select t from pg_event_trigger t
+    where evtenabled in ('A', 'R') and not starts_with(evtname, 'rangefence_'));
   set local session_replication_role = replica;
   foreach one in array eager loop execute format('alter event trigger %I disable', one.evtname); end loop;
   execute ddl_to_record(opening);
@@ -51,6 +70,23 @@ begin
   return new;
 end $$;
 create trigger record instead of insert on rangefence_front.next_opening for each row execute function record_opening();
+
+-- For setup, after adopt(). A table of another role gets back the triggers that it had, but never its first.
+create function arm_again(were_armed oid[]) returns void language plpgsql set search_path from current as $$
+declare
+  f fronted;
+begin
+  for f in select * from fronted t
+      where unfitness(t) is null and not exists (select from pg_trigger where tgfoid = trigger_function(t)) loop
+    if exists (select from tree(f) part join pg_class c on c.oid = part
+        where part <> all (were_armed) or not pg_has_role(relowner, 'usage')) then
+      raise warning 'sql/% is not served from memory: the fronting role does not own % and its partitions',
+        f.name, table_of(f);
+    else
+      perform arm(f);
+    end if;
+  end loop;
+end $$;
 
 -- The guard's owner can run code in any session that runs DDL, and must keep its rights. So before there are
 -- event triggers, a superuser hands the guard to the one that initdb made, which cannot be demoted.
@@ -82,7 +118,8 @@ begin
     elsif ours.nspname = 'rangefence_guard' and ours.nspowner <> 10 then
       for step in select 'schema rangefence_guard' union all
           select o.type || ' ' || o.identity from pg_depend, pg_identify_object(classid, objid, 0) o
-            where refclassid = 'pg_namespace'::regclass and refobjid = ours.oid and o.type <> 'materialized view' loop
+            where refclassid = 'pg_namespace'::regclass and refobjid = ours.oid
+              and o.identity <> 'rangefence_guard.restored' loop -- That view is in use.
         execute format('alter %s owner to %I', step, pg_get_userbyid(10));
       end loop;
     end if;
@@ -97,12 +134,12 @@ begin
   return true;
 end $$;
 
--- A restore without owners must do so too. The only code that each restore runs is an index's predicate,
--- which must claim to be immutable.
-create function is_handed_over() returns boolean language sql immutable return hand_over();
-create materialized view on_restore as select 1 id with no data;
+-- A restore without owners must do so too. It makes the rule below after all functions and before any trigger,
+-- and to read that rule's constant it checks this domain.
+create domain handed_over as boolean check (hand_over());
+create view restored as select;
 
 select shut_others_out();
 grant usage on schema rangefence_guard to public;
-grant execute on function uninstall, standbys_position, uptime to public;
-create index on on_restore(id) where is_handed_over();
+grant execute on function uninstall, standbys_position, uptime, trip_unseen to public;
+create rule hand_over as on insert to restored where '{t}'::handed_over[] is null do also nothing;

@@ -4,12 +4,18 @@ do $setup$
 declare
   fronting constant text := %s;
   admin constant text := current_setting('role');
+  usual_path constant text := pg_catalog.current_setting('search_path');
+  under_usual_path constant text :=
+    'select set_config(''search_path'', %%L, true); %%s; set local search_path = pg_catalog, pg_temp';
+  pathless text[];
+  step text;
   former name;
   guardian name;
   definitions json[] := '{}';
   tables text;
   changes_hands boolean;
   dumpers text;
+  were_armed oid[];
   spares json[];
   spare record;
   keeper name;
@@ -83,6 +89,14 @@ if exists (select from pg_constraint where conname = 'flush' and connamespace = 
   set constraints rangefence_front.flush immediate;
 end if;
 perform set_config('rangefence_front.list', ',', true), set_config('rangefence_front.waited', '-1', true);
+-- The user's event triggers may count on this session's search path, so they have it as their own until the end.
+pathless := array(select distinct 'alter function ' || p.oid::regprocedure
+  from pg_event_trigger join pg_proc p on p.oid = evtfoid
+  where evtenabled <> 'D' and pg_has_role(proowner, 'usage')
+    and not exists (select from unnest(proconfig) setting where starts_with(setting, 'search_path=')));
+foreach step in array pathless loop
+  execute format(under_usual_path, usual_path, step || ' set search_path from current');
+end loop;
 for attempt in 1 .. 25 loop
   begin
     set local lock_timeout = '200ms';
@@ -90,6 +104,8 @@ for attempt in 1 .. 25 loop
     if has_old_table then lock table rangefence_guard.fronted; end if;
     if found_format = 2 then drop view if exists rangefence_front.fronted cascade; end if;
     if tables is not null then execute 'lock table ' || tables; end if;
+    were_armed := array(select tgrelid from pg_trigger join pg_proc p on p.oid = tgfoid
+      where tgtype = 29 and tgenabled = 'A' and pronamespace = to_regnamespace('rangefence_front'));
     -- The event triggers take these before they use any other object of ours.
     if to_regclass('rangefence_front.open_ddl') is not null then lock table rangefence_front.open_ddl; end if;
     if found_format = 1 then perform pg_advisory_xact_lock(1380339200, 2); end if;
@@ -114,12 +130,6 @@ perform set_config('role', fronting, true);
 execute $schema$
 %s$schema$;
 perform rangefence_front.adopt(definitions, changes_hands);
-for spare in select s ->> 1 as name, tgrelid::regclass as part, tgfoid::regprocedure as called
-    from unnest(spares) s join pg_trigger on tgrelid = (s ->> 0)::oid join pg_proc p on p.oid = tgfoid
-    where tgname = regexp_replace(s ->> 1, '[0-9]+', 'truncate') and pronamespace = to_regnamespace('rangefence_front') loop
-  execute format('create or replace trigger %%1$I before truncate on %%2$s execute function %%3$s;
-    alter table only %%2$s enable always trigger %%1$I', spare.name, spare.part, spare.called);
-end loop;
 if dumpers is not null then
   execute format('grant usage on schema rangefence_front to %%1$s;
     grant select on all tables in schema rangefence_front to %%1$s;
@@ -130,8 +140,18 @@ perform set_config('role', admin, true);
 create schema rangefence_guard;
 execute $schema$
 %s$schema$;
+perform rangefence_guard.arm_again(were_armed);
+for spare in select s ->> 1 as name, tgrelid::regclass as part, tgfoid::regprocedure as called
+    from unnest(spares) s join pg_trigger on tgrelid = (s ->> 0)::oid join pg_proc p on p.oid = tgfoid
+    where tgname = regexp_replace(s ->> 1, '[0-9]+', 'truncate') and pronamespace = to_regnamespace('rangefence_front') loop
+  execute format('create or replace trigger %%1$I before truncate on %%2$s execute function %%3$s;
+    alter table only %%2$s enable always trigger %%1$I', spare.name, spare.part, spare.called);
+end loop;
 keeper := (select pg_get_userbyid(nspowner) from pg_namespace where nspname = 'rangefence_guard');
-execute format('alter materialized view rangefence_guard.on_restore owner to %%I', keeper);
+execute format('alter view rangefence_guard.restored owner to %%I', keeper);
+foreach step in array pathless loop
+  execute format(under_usual_path, usual_path, step || ' reset search_path');
+end loop;
 
 create event trigger rangefence_before_ddl on ddl_command_start execute function rangefence_guard.before_ddl();
 create event trigger rangefence_after_drop on sql_drop execute function rangefence_guard.after_drop();

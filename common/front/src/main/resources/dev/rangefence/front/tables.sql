@@ -97,6 +97,26 @@ begin
   perform run_ddl(format('alter table only %s enable always trigger %I', part, called));
 end $$;
 
+-- Makes or mends the triggers. Its lock waits for the transactions that wrote without them.
+create function arm(f fronted) returns void language plpgsql as $$
+declare
+  former regclass;
+begin
+  execute format('lock table %s in share row exclusive mode', table_of(f));
+  -- A table that had the name before may be a partition by now, and its trigger would be in the way.
+  -- So would the deferred trigger that a table's dump from 0.4.0 brings.
+  for former in select tgrelid from pg_trigger join pg_class c on c.oid = tgrelid
+      where tgname = trigger_name(f, 'row') and tgparentid = 0 and (tgrelid <> table_of(f)::regclass or tgdeferrable)
+        and pg_has_role(relowner, 'usage') loop
+    perform run_ddl(format('drop trigger %I on %s', trigger_name(f, 'row'), former));
+  end loop;
+  perform run_ddl(format('create or replace trigger %I after insert or update or delete on %s
+    for each row execute function rangefence_front.%I()', trigger_name(f, 'row'), table_of(f), 'changed_' || f.name));
+  perform arm_truncate(f, part, 'truncate') from unnest(array(select tree(f))) part;
+  perform run_ddl(format('alter table %s %s trigger %I',
+    table_of(f), case when f.paused then 'disable' else 'enable always' end, trigger_name(f, 'row')));
+end $$;
+
 -- Why the table cannot be fronted as it is, or null.
 create function unfitness(f fronted) returns text
 language plpgsql stable set plan_cache_mode = force_generic_plan as $$

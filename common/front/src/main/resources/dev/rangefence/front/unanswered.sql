@@ -39,8 +39,13 @@ begin
   begin
     reindex index tripwire;
   exception when others then
-    -- An event trigger has refused that, or has tried to write. None sees this, but it waits for any dump.
-    cluster no_rows using tripwire;
+    -- An event trigger has refused that, or has tried to write.
+    begin
+      if not may_call_guard('trip_unseen') then raise insufficient_privilege; end if;
+      perform rangefence_guard.trip_unseen();
+    exception when others then
+      cluster no_rows using tripwire; -- None sees this either, but it waits for any dump.
+    end;
   end;
   for nap in 1 .. naps() loop
     exit when leases_have_lapsed();

@@ -19,12 +19,12 @@ begin
     begin commit; exception when others then here := sqlerrm; end;
     if here <> in_a_transaction then
       -- Even to compile a variable of the table's type, a session would wait for that table.
-      execute replace(pg_get_functiondef(old_trigger), body, $$
+      execute format(under_usual_path, usual_path, replace(pg_get_functiondef(old_trigger), body, $$
         begin
           lock table rangefence_guard.fronted in access share mode;
           if to_regclass('rangefence_guard.opened_on') is null then perform suspend(); return; end if;
         $$ || replace(replace(replace(body, 'f fronted;', 'f record;'),
-          'select * from fronted', 'select whole, name from fronted whole'), '(f', '(f.whole') || '; end');
+          'select * from fronted', 'select whole, name from fronted whole'), '(f', '(f.whole') || '; end'));
       commit;
     end if;
   end if;

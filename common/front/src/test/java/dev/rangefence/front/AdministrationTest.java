@@ -52,6 +52,46 @@ final class AdministrationTest extends Stage {
   }
 
   @Test
+  void setupKeepsATableWhosePartitionAnotherRoleOwns() throws Exception {
+    owner.run(
+        """
+        create table parts(id int) partition by list (id);
+        create table one partition of parts for values in (1)
+        """);
+    admin.add("parts", "parts", List.of("id"), List.of());
+    superuser.run("alter table one owner to writer; create table rest partition of parts default");
+    setUp();
+    sit(CLUSTER);
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl", "parts");
+    assertThat(write(login("writer"), "insert into one values (1)")).containsExactly("parts/1");
+    superuser.run("truncate rest");
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  void butItPutsNoFirstTriggerOnAnotherRolesTable() throws Exception {
+    owner.run("alter table grants rename to aside");
+    superuser.run("create table grants(like aside); alter table grants owner to writer");
+    setUp();
+    assertThat(owner.text("select 1 from pg_trigger where tgrelid = 'grants'::regclass")).isEmpty();
+  }
+
+  @Test
+  void theOwnerMayRefreshEveryMaterializedView() throws Exception {
+    owner.run(
+        """
+        create materialized view summary as select count(*) from grants with no data;
+        do $$ declare one regclass; begin
+          for one in select oid from pg_class where relkind = 'm' loop
+            execute 'refresh materialized view ' || one;
+          end loop;
+        end $$
+        """);
+    assertThat(owner.text("table summary")).contains("2");
+  }
+
+  @Test
   void setupGivesWayToAWriterOfTwoTables() throws Exception {
     owner.run("create table later(id int)");
     admin.add("later", "later", List.of("id"), List.of());

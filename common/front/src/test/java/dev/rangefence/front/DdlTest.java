@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DdlTest extends Stage {
@@ -216,6 +217,30 @@ final class DdlTest extends Stage {
     owner.run("begin; truncate grants");
     assertThat(standing().kept()).containsExactly("parts");
     owner.run("truncate parts");
+    assertThat(standing().generation()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read committed", "repeatable read"})
+  void truncateOfADetachedPartitionEndsNoGeneration(String isolation) throws Exception {
+    frontPartitions();
+    superuser.run("alter table parts detach partition one; alter table one owner to writer");
+    reopen();
+    long generation = standing().generation();
+    login("writer").run("begin isolation level " + isolation + "; truncate one; commit");
+    assertThat(standing().generation()).isNotZero().isEqualTo(generation);
+  }
+
+  @Test
+  void itDoesIfTheSnapshotHidesThatItIsAttachedAgain() throws Exception {
+    frontPartitions();
+    owner.run("alter table parts detach partition one");
+    Session old = login("owner");
+    old.run("begin isolation level repeatable read; select 1");
+    owner.run("alter table parts attach partition one for values in (1)");
+    reopen();
+    assertThat(standing().kept()).contains("parts");
+    old.run("truncate one");
     assertThat(standing().generation()).isZero();
   }
 

@@ -62,7 +62,7 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  void onlyTriggersAndThreeFunctionsWithNoArgumentsRunAsTheirOwner() throws Exception {
+  void onlyTriggersAndFourFunctionsWithNoArgumentsRunAsTheirOwner() throws Exception {
     superuser.run(Schemas.guardFor("owner"));
     assertThat(
             owner.text(
@@ -72,7 +72,7 @@ final class OtherUsersTest extends Stage {
                 """))
         .contains(
             "after_ddl after_drop before_ddl changed_acl flush record_opening standbys_position"
-                + " uninstall uptime");
+                + " trip_unseen uninstall uptime");
     assertThatThrownBy(() -> analyst.run("select rangefence_guard.uninstall()"))
         .hasMessageContaining("still");
   }
@@ -94,6 +94,7 @@ final class OtherUsersTest extends Stage {
             "select rangefence_front.sit('me')",
             "insert into rangefence_front.next_opening values ('{}')",
             "set search_path = rangefence_front; select trip()",
+            "set transaction read only; select rangefence_guard.trip_unseen()",
             "select rangefence_front.pause('acl')",
             "select setval('rangefence_front.receipt_0', 1)",
             "begin; lock rangefence_front.all_keys in share mode")) {

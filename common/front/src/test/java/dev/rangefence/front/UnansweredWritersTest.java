@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer with no receipt commits only once no lease runs, and its generation never returns. */
 final class UnansweredWritersTest extends Stage {
@@ -86,11 +85,26 @@ final class UnansweredWritersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("it then needs CLUSTER, which waits for the dump's lock")
   void itThenWaitsForNoDump() throws Exception {
     logAllDdl();
     superuser.run(AS_A_DUMP);
     assertThat(commitOrWait(READ_ONLY)).isCompleted();
+    assertThatTheGenerationHasEnded();
+  }
+
+  @Test
+  void itAlsoCommitsIfTheGuardIsNoRealSuperuser() throws Exception {
+    logAllDdl();
+    superuser.run("alter function rangefence_guard.trip_unseen security invoker");
+    owner.run(READ_ONLY);
+    assertThatTheGenerationHasEnded();
+  }
+
+  @Test
+  void itLeavesTheEventTriggersOn() throws Exception {
+    logAllDdl();
+    owner.run("begin;" + REVOKE + "; set transaction read only; set constraints all immediate");
+    assertThat(owner.text("show event_triggers")).contains("on");
   }
 
   @Test

@@ -127,6 +127,22 @@ final class UpgradeTest extends Stage {
   }
 
   @Test
+  void setupRunsBesideAnAuditThatNamesNoSchema() throws Exception {
+    owner.run("create table ddl_log(tag text)");
+    superuser.run(
+        """
+        create function audit() returns event_trigger language plpgsql
+          as $$ begin insert into ddl_log values (tg_tag); end $$;
+        create event trigger audit on ddl_command_end execute function audit();
+        create event trigger drops on sql_drop execute function audit()
+        """);
+    setUp();
+    sit(CLUSTER);
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl", "parts", "shares");
+  }
+
+  @Test
   void setupRunsNoCodeOfADemotedSuperuser() throws Exception {
     superuser.run(
         """

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The relay opens a generation with DDL, which the guard keeps from the user's event triggers. */
 final class UsersEventTriggersTest extends Stage {
@@ -52,7 +52,6 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("the guard has changed its row, and PostgreSQL does not try again")
   void oneThatIsEnabledAlwaysMayBeAlteredDuringAnOpening() throws Exception {
     relay.run("begin");
     reopenUnder("null", "enable always");
@@ -113,12 +112,27 @@ final class UsersEventTriggersTest extends Stage {
     assertThat(standing().kept()).containsExactly("acl", "parts");
   }
 
-  @Test
-  @ExpectedToFail("setup makes its objects under a search path of its own")
-  void itFindsItsTableInSetupToo() throws Exception {
-    reopenUnder("insert into ddl_log values (tg_tag)", "enable");
+  @ParameterizedTest
+  @ValueSource(strings = {"enable", "enable always"})
+  void itFindsItsTableInSetupToo(String enabled) throws Exception {
+    reopenUnder("insert into ddl_log values (tg_tag)", enabled);
     setUp();
     assertThat(admin.status().tables()).hasSize(1);
+    assertThat(owner.text("select 1 from ddl_log where tag = 'CREATE SCHEMA'")).isPresent();
+    assertThat(owner.text("select proconfig from pg_proc where proname = 'audit'")).isEmpty();
+  }
+
+  @Test
+  void setupLeavesItsOwnSearchPathAlone() throws Exception {
+    reopenUnder("insert into ddl_log values (tg_tag)", "disable");
+    superuser.run(
+        """
+        create schema logs; grant usage on schema logs to owner; alter table ddl_log set schema logs;
+        alter function audit set search_path = logs; alter event trigger audit enable
+        """);
+    setUp();
+    assertThat(owner.text("select proconfig from pg_proc where proname = 'audit'"))
+        .contains("{search_path=logs}");
   }
 
   @Test
