@@ -6,7 +6,8 @@
  * The one exception is a commit that the database itself has lost, and it ends with the next commit.
  * Time appears only as "these leases have run out". front-snapshots.pml has reads of several keys,
  * and front-restores.pml has what the state and a receipt prove. front-unanswered.pml and front-ddl.pml
- * have the cases that need no full closing.
+ * have the cases that need no full closing. front-restricted.pml has how a writer keeps track of its keys,
+ * and front-standby.pml why a crash loses no commit that is in memory.
  *
  *   MOVE     the range moves, with a warm hand-over (M1)
  *   CRASH    the database crashes or is replaced by a copy, and may lose commits
