@@ -22,4 +22,5 @@ While the database writes anything, a key takes at least two misses to enter mem
 ## The tests
 
 `itsCommitWaitsForTheDisk` was expected to fail. It asked that the setting be `local` after a refresh, which safety no longer rests on. Its statements are now the first case of the test that crashes the database.
+`LostCommitsTest` judged one fill by itself, which any unflushed record now decides. It judges a second fill by the first, as a server does.
 Our first cases used a plain refresh, and passed without the fix: that deletes a file, so its commit is always flushed.

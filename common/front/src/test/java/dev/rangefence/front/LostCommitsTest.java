@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.store.FrontedStore.Filled;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,9 +14,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease outlives its database by up to 2 s, so nothing may be kept that a successor lacks. */
 final class LostCommitsTest extends Stage {
-  private boolean isReplicated(String key) {
-    Filled filled = fill(key);
-    return filled.replicated() >= filled.written();
+  /** As a server judges a second fill, once the relay has had the primary flush its log. */
+  private boolean isReplicated(String key) throws SQLException {
+    Filled first = fill(key);
+    reopen();
+    return fill(key).replicated() >= first.written();
   }
 
   @Test
@@ -30,6 +33,7 @@ final class LostCommitsTest extends Stage {
         write(owner, "update grants set privilege = 'admin'");
         assertThat(isReplicated("acl/1")).isFalse();
         written = fill("acl/1").written();
+        reopen();
       } finally {
         signal("-CONT", sender);
       }
