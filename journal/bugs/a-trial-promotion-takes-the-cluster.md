@@ -35,7 +35,7 @@ A review of the code found another way, and real processes showed it. The trial 
 
 **Cost.** A fail-over takes up to a second longer if the former host does not even refuse connections.
 
-If the primary is out of reach as well, the trial looks just like a fail-over, and is taken for one.
+If the primary was out of reach as well, the trial [passed for a fail-over](#while-the-primary-is-away).
 
 ## The count was wrong both ways
 
@@ -45,3 +45,30 @@ An independent test of the fix found both.
 |---|---|---|
 | A true promotion passed for a trial, since a `pg_receivewal` or an old connection of the standby still counted | The leader forgets a sender that has left, while commits can do without it | `norIsOneThatLeftBeforeThePromotion` |
 | A trial host that had restarted won, since a `pg_receivewal` that came later was subtracted | Only those are subtracted that the promoted host had counted | `butOneThatCameAfterATrialBeganIsNoReasonToLeave` |
+
+## While the primary is away
+
+We had left this as a caveat in the manual. Real processes showed what it costs.
+
+**How it showed.** A named host was promoted while nobody wrote. The primary was down for 6 s, and the cluster went on with the trial host, every `/health` at 200.
+A revocation was acknowledged there alone. Once that host was thrown away, the cluster refused the primary for lacking it. No stale value was served, but the write was gone.
+If all nodes restarted too, and the trial host was named first, they turned to it although the primary was up.
+
+**Cause.** Only a write makes a trial host lack something. In an idle cluster it stayed fit to succeed the primary for ever.
+
+**Fix.** The leader asks every named host each 2 s (`Trials`). If one is a primary on a later timeline that lacks nothing, the primary in use makes a counted commit that changes no key.
+An uncounted commit goes first, so a primary whose synchronous standby was promoted hangs before it has counted anything.
+
+| Option | Verdict |
+|---|---|
+| A counted commit every second | Every reload of an idle cluster's dump would need `accept-loss` |
+| Remember the trial host in the controllers' log | A new format, and a recovery forgets it |
+| Prefer the admitted lineage at a start | It does nothing while the primary is down |
+| Count at once without a synchronous standby too | To promote first and stop the primary a moment later would need `accept-loss` |
+
+**Tests.** `PromotionsTest.norWhileItIsDownThoughNobodyHasWrittenSinceTheTrialBegan` and `butAPrimaryCountsNoCommitOnceItsSynchronousStandbyIsPromoted`.
+
+**Cost.** One login to each named host every 2 s. A primary that runs on for over 10 s beside its promoted asynchronous standby makes `accept-loss` necessary, as any write did before.
+So does one that commits through another synchronous standby for 2 s.
+
+**Left.** A primary that goes down within seconds of the promotion, before or after it, is what a fail-over looks like. So is one whose trial began while no controller led. The writes are then on the promoted host, and the former primary is refused.

@@ -1,7 +1,5 @@
 package dev.rangefence.postgres;
 
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,28 +19,37 @@ final class CommitWatch {
 
   private record Verdict(Stall stall, long nanos) {}
 
-  private final Lane<Long, History.Reached> probes;
+  private final Lane<Boolean, History.Reached> probes;
   private final AtomicInteger reviewsSinceCommit = new AtomicInteger();
   private long watched;
-  private Lane.@Nullable Job<Long, History.Reached> probe;
+  private Lane.@Nullable Job<Boolean, History.Reached> probe;
   private volatile @Nullable Verdict verdict;
 
   /** From just before the latest probe that committed. */
   private volatile @Nullable Standing confirmed;
 
-  CommitWatch(Lane<Long, History.Reached> probes) {
+  /**
+   * @param probes each request says whether its commit is to be counted
+   */
+  CommitWatch(Lane<Boolean, History.Reached> probes) {
     this.probes = probes;
   }
 
-  /** On the inspector's thread. A standby that is cut off counts as connected for a minute. */
-  void review(Connection connection, long instance) throws SQLException {
-    Standing now = Standing.of(connection);
+  /**
+   * On the inspector's thread. A standby that is cut off counts as connected for a minute.
+   *
+   * @param outdates whether to leave behind a host that was promoted for a trial
+   */
+  void review(long instance, Standing now, boolean outdates) {
+    if (outdates && !now.lacksStandbys()) {
+      startProbe(true, now);
+    }
     if (now.awaited() == 0 || instance != watched) {
       watched = instance;
       reviewsSinceCommit.set(0);
     } else if (!now.lacksStandbys()) {
       reviewsSinceCommit.incrementAndGet();
-      startProbe(instance, now);
+      startProbe(false, now);
     }
     verdict =
         now.lacksStandbys() || reviewsSinceCommit.get() > REVIEWS_WITHOUT_A_COMMIT
@@ -57,9 +64,9 @@ final class CommitWatch {
         instance, now, last != null && last.timeline() == now.timeline() ? last.position() : 0);
   }
 
-  private void startProbe(long instance, Standing before) {
+  private void startProbe(boolean counted, Standing before) {
     if (probe == null || probe.answer.isDone()) {
-      probe = probes.offer(instance);
+      probe = probes.offer(counted);
       if (probe != null) {
         probe.answer.whenComplete((_, failure) -> onProbeEnd(before, failure == null));
       }

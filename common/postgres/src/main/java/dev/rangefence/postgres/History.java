@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 
@@ -32,6 +33,15 @@ final class History {
   private static final String DEPARTED =
       "select array(select commits from rangefence.slots where slot = -3),"
           + " rangefence.require(?, '{}')";
+
+  /** It enters the marks when a later commit has reached the standby, as any other does (H5). */
+  private static final String EMPTY_COMMIT =
+      """
+      begin isolation level read committed, read write;
+      select rangefence.unlock(); set local synchronous_commit = local;
+      select rangefence.take_slot(28, 4, 1) where rangefence.require(?, ?);
+      commit
+      """;
 
   /** A schema, table, column or function is missing. */
   private static final Set<String> MISSING = Set.of("3F000", "42P01", "42703", "42883");
@@ -193,6 +203,18 @@ final class History {
       int standbys = row.getInt(2);
       boolean followed = !row.wasNull();
       return new Reached(session.markOf(row.getArray(1)), followed, standbys, row.getBoolean(3));
+    }
+  }
+
+  /** Makes a commit that changes no key, and that every copy which no longer follows will lack. */
+  static void countEmptyCommit(SqlSession session) throws SQLException {
+    try (PreparedStatement call = session.prepare(EMPTY_COMMIT)) {
+      call.execute();
+    } catch (SQLException e) {
+      try (Statement end = session.connection().createStatement()) {
+        end.execute("rollback"); // The pool knows of no transaction that it would have to end.
+      }
+      throw e;
     }
   }
 

@@ -82,9 +82,16 @@ final class Lanes implements AutoCloseable {
     installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
     sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);
     confirmations = lane("confirm", 1, this::confirm, _ -> 0);
-    commits =
-        new CommitWatch(
-            oneByOne("probe", (db, _) -> History.reachStandbys(db, HolderId.NOBODY), _ -> 0));
+    commits = new CommitWatch(oneByOne("probe", Lanes::probe, _ -> 0));
+  }
+
+  /** A primary whose synchronous standby was promoted hangs before it has counted anything. */
+  private static History.Reached probe(SqlSession session, boolean counted) throws SQLException {
+    History.Reached reached = History.reachStandbys(session, HolderId.NOBODY);
+    if (counted) {
+      History.countEmptyCommit(session);
+    }
+    return reached;
   }
 
   /** Whether this answer needs the proof of H7. */

@@ -48,6 +48,7 @@ public final class PostgresStorage implements ExternalStorage {
   private final Hosts pooled;
   private final Hosts inspected;
   private final OtherPrimaries others;
+  private final Trials trials;
   private final long stampSeed = new SecureRandom().nextLong();
   private volatile Tie tie;
   private volatile boolean compressesReads;
@@ -69,6 +70,7 @@ public final class PostgresStorage implements ExternalStorage {
     inspector = new Inspector(inspected);
     standbys = new Standbys(inspected);
     others = new OtherPrimaries(inspected, this::reconnect);
+    trials = new Trials(inspected);
     tie = tie(ClusterId.draw(new SecureRandom(), System.currentTimeMillis()));
   }
 
@@ -276,6 +278,14 @@ public final class PostgresStorage implements ExternalStorage {
         .filter(stall -> seen instanceof Sighting.Instance found && found.id() == stall.instance())
         .map(stall -> others.turnToOneWith(wanted, id, stall))
         .orElseGet(() -> completedFuture(false));
+  }
+
+  /** On the inspector's thread. */
+  void reviewCommits(long instance, Standing now) {
+    Tie current = tie;
+    Lanes lanes = current.lanes();
+    lanes.commits.review(
+        instance, now, trials.review(instance, now, lanes.gate.mark(), current.id()));
   }
 
   /** Sentences to append to a failed admission's cause, if there are two primaries. */

@@ -256,7 +256,7 @@ final class PostgresStore implements RestorableStore {
   @Override
   public void reviewStandbys(long instance) {
     storage.inspector.submit(connection -> {
-      storage.lanes().commits.review(connection, instance);
+      storage.reviewCommits(instance, Standing.of(connection));
       return History.reviewStandbys(connection, instance);
     });
   }

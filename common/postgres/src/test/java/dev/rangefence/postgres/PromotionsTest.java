@@ -279,6 +279,47 @@ class PromotionsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norWhileItIsDownThoughNobodyHasWrittenSinceTheTrialBegan(boolean awaitsAStandby)
+      throws IOException {
+    another = follow("another");
+    long inUse = awaitsAStandby ? awaitTheStandby() : node.instance().id();
+    promoteOnceCaughtUp();
+    Instance onTrial;
+    try (Node other = new Node(standby.url())) {
+      onTrial = other.instance();
+    }
+
+    Servers.await(
+        () -> reviewAndLook(inUse) != inUse || !onTrial.mark().covers(node.store.gate().mark()));
+    primary.close();
+
+    assertThat(node.instance().id()).isEqualTo(onTrial.id());
+    assertThat(objectionTo(node.store.gate().mark())).contains("lacks acknowledged commits");
+  }
+
+  /** The paused sender stands for a cut link, so the primary still tries to commit. */
+  @Test
+  void butAPrimaryCountsNoCommitOnceItsSynchronousStandbyIsPromoted() throws Exception {
+    long former = awaitTheStandby();
+    awaitReplay();
+    String counts = primary.sql("select rangefence.counts()");
+    String sender = primary.sql("select pid from pg_stat_replication");
+    signal("-STOP", sender);
+    try (Connection toPrimary = Connections.to(primary.url(), null).getConnection()) {
+      standby.promote();
+
+      node.storage.lanes().commits.review(former, Standing.of(toPrimary), true);
+
+      String waiting = "select count(*) from pg_stat_activity where wait_event = 'SyncRep'";
+      Servers.await(() -> !primary.sql(waiting).equals("0"));
+      assertThat(primary.sql("select rangefence.counts()")).isEqualTo(counts);
+    } finally {
+      signal("-CONT", sender);
+    }
+  }
+
   @Test
   void norIfItRestartsTooAndTheRefusalNamesBoth() throws IOException {
     another = follow("another");
@@ -300,7 +341,7 @@ class PromotionsTest {
 
   /** The primary has never seen that host, and the address does not name its standby. */
   @Test
-  void norForAHostWithoutWhichItHasCommitted() throws IOException {
+  void norForAHostWithoutWhichItHasCommitted() throws IOException, SQLException {
     another = standby;
     primary.backUpTo(folder.resolve("far"), true);
     standby = Servers.start(folder.resolve("far"), another.asPrimary());
@@ -315,6 +356,11 @@ class PromotionsTest {
     Servers.await(() -> reviewAndLook(inUse) != inUse || problem().contains(nameOf(standby)));
     assertThat(node.instance().id()).isEqualTo(inUse);
     assertThat(problem()).contains(nameOf(primary), nameOf(standby));
+    try (Connection toPrimary = Connections.to(primary.url(), null).getConnection();
+        Connection toTrial = Connections.to(standby.url(), null).getConnection()) {
+      Stall stall = node.storage.lanes().commits.stallOf(inUse, Standing.of(toPrimary));
+      assertThat(stall.isDueTo(toTrial, 1)).as("even if it lacked no counted commit").isFalse();
+    }
   }
 
   @Test
