@@ -41,6 +41,9 @@ active proctype Cluster() {
      for (token : 0 .. TOKENS) { accountOf(1, token) = accountOf(0, token) }
   :: break
   od;
+#ifdef BUG_FENCE_BEFORE_ADMISSION
+  write(1);                     /* A recovery's fence is a commit like a write. */
+#endif
   admit(1);
   do
   :: writes < 4 -> write(1)

@@ -577,6 +577,14 @@ class HistoryTest {
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void alsoIfTheFenceOfARecoveryWouldTakeThem(int lost) {
+    database.countInstalls();
+
+    aServerThatReturnsTellsOfALossThoughOtherCommitsHaveTakenItsCounts(lost);
+  }
+
   @Test
   void butNotOfOneThatWasAcceptedWhileItWasAway() {
     start(1);

@@ -19,6 +19,8 @@ import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
+import dev.rangefence.store.history.Sighting;
+import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -65,21 +67,34 @@ final class Recovery implements GuardInstaller.Listener {
     if (store instanceof RestorableStore database) {
       check
           .run(database)
-          .whenComplete((instance, failure) -> {
-            if (failure == null) {
+          .thenCompose(found -> endAdmission(database, found))
+          .whenComplete((seen, failure) -> {
+            if (seen instanceof Instance instance) {
               // The ruling on it follows once the controllers work again.
               database
                   .gate()
                   .follow(new Ruling.Open(instance.id(), instance.mark().ofLastAdmission()));
               fence();
             } else {
-              done.completeExceptionally(failure);
+              done.completeExceptionally(
+                  failure != null
+                      ? failure
+                      : new IllegalStateException("the database cannot be used: " + seen));
             }
           });
     } else {
       fence();
     }
     return done;
+  }
+
+  /**
+   * The fence would otherwise take the count of a commit that only an absent server knows of (H10).
+   */
+  private CompletableFuture<Sighting> endAdmission(RestorableStore database, Instance found) {
+    return database
+        .admit(found.id(), found.mark().life(), fence)
+        .thenApplyAsync(seen -> seen, leaderTerm::soon);
   }
 
   String progress() {
