@@ -9,7 +9,7 @@
  * which no rule may look at.
  *
  * With FORMER, release 0.4.0 retires the groups, and the controllers' log stands in for their ends.
- * That shows a rollback only if the keeper has heard of an entry that it lost.
+ * A rollback need lose none of its entries, so any leap since the keeper's entry stops the cluster.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -28,7 +28,7 @@ byte markEra[2], markIndex[2], kept[2];   /* the keeper's disk */
 byte sinceEra, sinceIndex;                /* the last that it heard of the controllers' log */
 bool open[2];
 byte eras = 1, written;
-bool away, copied, wentBack, halted, logged, loggedSinceCopy;
+bool away, copied, wentBack, halted, logged;
 
 #define hasMark(g) (markIndex[g] <= now.ends[g * ERAS + markEra[g]])
 #define livesOn(g) ((kept[g] & now.writes[g]) == kept[g])
@@ -57,16 +57,18 @@ bool away, copied, wentBack, halted, logged, loggedSinceCopy;
 #define endCovers(g) true
 #elif defined(BUG_END_HAS_ONLY_ITS_LAST_ENTRY)
 #define endCovers(g) (markEra[g] < now.era[g] || hasMark(g))
-#elif defined(FORMER)
+#elif defined(BUG_ONLY_A_LOST_ENTRY_STOPS)
 #define endCovers(g) (sinceIndex <= now.log[sinceEra])
+#elif defined(FORMER)
+#define endCovers(g) (sinceEra == now.era[0])
 #else
 #define endCovers(g) hasMark(g)
 #endif
 
 #ifdef FORMER
-#define canBeSeen(g) (now.stage[g] <= PLANNED || loggedSinceCopy)
+#define looksLikeARollback (wentBack || sinceEra != now.era[0])
 #else
-#define canBeSeen(g) true
+#define looksLikeARollback wentBack
 #endif
 
 inline assign(to, from) {
@@ -109,7 +111,7 @@ end:
   :: d_step { !copied -> assign(copy, now); copied = true }
 #ifdef FORMER
   :: d_step {
-       !logged && !away -> logged = true; loggedSinceCopy = copied;
+       !logged && !away -> logged = true;
        sinceEra = now.era[0]; now.log[sinceEra]++; sinceIndex = now.log[sinceEra]
      }
 #endif
@@ -128,9 +130,9 @@ end:
 #ifdef BUG_KEYLESS_GROUP_UNEXAMINED
        :: now.stage[g] == PLANNED && now.writes[g] == 0 -> skip
 #endif
-       :: else -> halted = true; assert(wentBack)
+       :: else -> halted = true; assert(looksLikeARollback)
        fi;
-       assert(halted || livesOn(g) || !canBeSeen(g))
+       assert(halted || livesOn(g))
      }
   od
 }

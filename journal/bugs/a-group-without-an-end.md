@@ -15,7 +15,7 @@ Release 0.4.0 keeps no [end](../the-ends-of-groups.md). Placement recorded such 
 ## Fix
 
 Placement gives each ended group without an end a *stand-in*, which the storage nodes keep like an end, so it outlasts a recovery. It holds the ancestry of the controllers' log.
-A group goes back unnoticed only if the controllers do, and every storage node, of 0.4.0 too, remembers an entry of their log. A node now keeps the entry that it had when its replicas last worked (`AwaySince`). If the stand-in has leapt over that entry, the cluster stops.
+A group goes back unnoticed only if the controllers do, and every storage node, of 0.4.0 too, remembers an entry of their log. A node now keeps the entry that it had when its replicas last worked (`AwaySince`). If the stand-in has leapt since that entry, the cluster stops.
 
 | Option | Why, or why not |
 |---|---|
@@ -28,13 +28,27 @@ A group that an operator has given up or disowned gets an empty stand-in. An ind
 
 We found a like mistake nearby. After a recovery the plan did not say which groups had ends, so a new leader let a replica pass if it asked before the ends were heard. The recovery now records that.
 
+## The first rule let a rollback pass
+
+It stopped only if the controllers' log had lost the node's entry. But the controllers commit nothing for a write, so an idle log loses nothing in a rollback.
+Every log and end is then as after a power cut of all machines. Only the group's own log could tell the two apart, and 0.4.0 has deleted it. So there is no exact rule, and we chose the stop.
+
+We weighed a stop only if the node's entry is the last before the leap. That spares most sound clusters, but passes a node that had missed the controllers' last entry before the snapshot.
+
+## A stand-in took the place of a real end
+
+A review of the code suspected it, and the simulation showed it. A new leader that heard no group's leader took all ends for gathered, and made a stand-in for a retired group.
+A replica that asked before the real end was heard was then judged by the stand-in, and set aside with its lost writes. The leader now first waits until leaders have every position.
+
 ## Cost, and what is left
 
 A node writes one small file when a replica starts or stops working.
 
-- If the controllers committed nothing between the snapshot and the node's departure, the rollback goes unnoticed. Every log and end is then as after a power cut. This now includes groups that 0.4.0 storage retired under 0.4.1 controllers, which used to stop the cluster either way. By our reading, clocks that were set back can hide it too.
+- If all controllers restart together while the node is away, and before the stand-in is made, its return stops a sound cluster until `disown`. With one controller, any restart does that.
+- By our reading, clocks that were set back can hide a rollback.
 - If the controllers are lost before any upgraded storage node has the stand-in, no disk knows of the group, and the stop remains. A node that was away during a recovery on 0.4.0 can now cause it too, since its entry is of the log before.
 
 ## Tests
 
-`UpgradeStoriesTest`, `RollbackStoriesTest.alsoIfAFormerReleaseRetiredIt` and the cases beside it, and `custody.pml` with `FORMER`. In each class one test is expected to fail, for what is left.
+`UpgradeStoriesTest`, `RollbackStoriesTest.alsoIfAFormerReleaseRetiredIt` and the cases beside it, `alsoIfItReturnsWhileEveryNodeThatHasTheEndIsDown`, and `custody.pml` with `FORMER`. Two tests of `UpgradeStoriesTest` are expected to fail, for the stops that are left.
+Three of its stories used to restart all controllers while the node was down. They no longer do, and one of those two tests does.

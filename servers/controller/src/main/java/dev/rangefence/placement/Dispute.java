@@ -52,7 +52,7 @@ record Dispute(List<Fate> groups, @Nullable Predecessor older) {
     return switch (fate.kind()) {
       case NONE -> " has writes that the controllers do not know of";
       case STRANGER -> " is unknown to the controllers";
-      case OUTLIVED -> " has ended without writes that a replica has";
+      case OUTLIVED -> " has ended, and may have lacked writes that a replica has";
       default -> " has the keys or the id of another group";
     };
   }

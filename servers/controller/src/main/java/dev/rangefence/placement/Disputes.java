@@ -147,7 +147,7 @@ final class Disputes {
     } else if (isWaived(fate)) {
       return true;
     } else if (ends.haveOnlyAStandIn(group)) {
-      if (!ends.bypass(entry)) {
+      if (!ends.leapAfter(entry)) {
         return true;
       }
       record(fate.then(Fate.Kind.OUTLIVED));

@@ -48,7 +48,7 @@ final class EndExchange {
     return !known.has(group)
         && (fate == Fate.Kind.NONE
             || wasGivenUp(group)
-            || (fate == Fate.Kind.RETIRED && areGathered()));
+            || (fate == Fate.Kind.RETIRED && reports.hasEveryPosition() && areGathered()));
   }
 
   /** An operator has chosen to go on without it, whatever history its replicas are from. */

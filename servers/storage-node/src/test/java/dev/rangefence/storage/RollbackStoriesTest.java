@@ -390,6 +390,22 @@ final class RollbackStoriesTest {
     assertThat(storage.disputed).isTrue();
   }
 
+  @Test
+  void alsoIfItReturnsWhileEveryNodeThatHasTheEndIsDown() {
+    retireWithoutTheWrites(false);
+    Stream.of(SimStorage.CONTROLLERS, OLD, NEW).flatMap(List::stream).forEach(storage::crash);
+    start(SimStorage.CONTROLLERS);
+
+    start(List.of("storage-6"));
+    storage.former.onStorage = true; // Their ends are heard after their reports.
+    start(OLD);
+    storage.former.onStorage = false;
+    start(List.of());
+
+    assertThat(storage.disputed).as("the dispute").isTrue();
+    assertKeptItsFiles("storage-6");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void alsoIfAFormerReleaseRetiredIt(boolean recoveredSince) {
@@ -429,7 +445,6 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("the group has no end, and the controllers' log has lost no entry")
   void alsoIfTheControllersHadCommittedNothingSinceTheSnapshot() {
     controllersIdle = true;
 

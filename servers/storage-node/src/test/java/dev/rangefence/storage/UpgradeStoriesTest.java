@@ -21,6 +21,7 @@ final class UpgradeStoriesTest {
   @TempDir Path folder;
 
   private SimStorage storage;
+  private boolean controllersRestartTogether;
 
   @BeforeEach
   void grow() {
@@ -70,6 +71,30 @@ final class UpgradeStoriesTest {
     recoverAndAssertThatItsReturnStopsNothing();
   }
 
+  @Test
+  @ExpectedToFail("every disk is then as after a rollback in which the controllers lost nothing")
+  void orIfTheyAllRestartedWhileItWasDown() {
+    controllersRestartTogether = true;
+
+    aNodeThatWasDrainedWhileItWasDownReturnsAfterTheUpgrade();
+  }
+
+  @Test
+  void anOperatorEndsThatStop() {
+    controllersRestartTogether = true;
+    drainWithOneDownBeforeStorageIsUpgraded();
+    storage.former.onStorage = false;
+    storage.start("storage-6");
+    storage.world.runFor(Duration.ofSeconds(10));
+    assertThat(storage.disputed).as("the dispute").isTrue();
+
+    storage.world.await(storage.admin.dispute().thenCompose(storage.admin::disown));
+
+    storage.world.runFor(Duration.ofSeconds(10));
+    assertThat(storage.disputed).as("the dispute").isFalse();
+    assertThat(storage.read(Key.of("key-0")).value()).isEqualTo(Key.of("key-0").bytes());
+  }
+
   private void recoverAndAssertThatItsReturnStopsNothing() {
     SimStorage.CONTROLLERS.forEach(storage::crash);
     storage.restartCache();
@@ -111,7 +136,9 @@ final class UpgradeStoriesTest {
     restartControllers();
     storage.disks.get("storage-6").storedGroups().forEach(it -> storage.raft.group(it).leap());
     storage.crash("storage-6");
-    storage.leapControllers();
+    if (controllersRestartTogether) {
+      storage.leapControllers();
+    }
     drain();
     storage.world.runFor(Duration.ofSeconds(2));
   }

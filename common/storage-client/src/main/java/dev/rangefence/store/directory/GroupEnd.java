@@ -17,13 +17,15 @@ public record GroupEnd(int group, List<Era> eras) {
     }
   }
 
-  /** Whether this log has leapt over the entry. */
-  boolean bypasses(GroupMark entry) {
+  /**
+   * Whether this log has leapt since the entry. It may then have gone back even if it still has
+   * that entry, since the controllers commit nothing for a write.
+   */
+  boolean leapsAfter(GroupMark entry) {
     return entry.group() == group
         && !eras.isEmpty()
         && eras.getFirst().firstTerm() <= entry.term()
-        && entry.term() < eras.getLast().firstTerm()
-        && eras.stream().noneMatch(era -> era.has(entry));
+        && entry.term() < eras.getLast().firstTerm();
   }
 
   /** Whether all that {@code mark} knows of the group had happened in this log. */

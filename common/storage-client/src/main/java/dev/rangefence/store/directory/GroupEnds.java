@@ -51,9 +51,9 @@ public final class GroupEnds {
     return has(group) || has(-group);
   }
 
-  /** Whether a stand-in shows that this entry of the controllers' log is from another history. */
-  public boolean bypass(GroupMark entry) {
-    return ends.stream().anyMatch(end -> end.bypasses(entry));
+  /** Whether a stand-in shows that the controllers may have gone back since this entry of theirs. */
+  public boolean leapAfter(GroupMark entry) {
+    return ends.stream().anyMatch(end -> end.leapsAfter(entry));
   }
 
   /** Whether the mark's group has ended with all that the mark knows of. */
