@@ -14,4 +14,9 @@ The first draft passed its test, and no real cluster could be created with it. I
 
 ## Test
 
-`ClusterVersionTest.aNewClusterShutsOutNoNodeOfAnOlderRelease`.
+`ClusterVersionTest.noClusterIsCreatedBesideAControllerThatTheHandshakeRefuses`.
+
+## Since the handshake refuses 0.3
+
+A cache server or storage node of 0.3 can no longer make itself known, so only a controller's address is still named. The simulation's links went on admitting such peers, which a review of the tests noticed.
+They now refuse them like the real handshake. That showed the list of early cache servers to be unreachable, and we removed it.

@@ -67,6 +67,10 @@ final class SimLink<M> implements Link<M> {
     });
   }
 
+  private static boolean isTooOld(SimProcess node) {
+    return !node.version().isAtLeast(ClusterVersion.V0_4);
+  }
+
   void turnDown(Closure why) {
     new SimWire(world, remoteName, process.name()).carry(() -> end(why));
   }
@@ -79,6 +83,10 @@ final class SimLink<M> implements Link<M> {
     remoteCluster = adopts ? cluster : dialer.cluster;
     dialer.remoteCluster = cluster;
     arrive(() -> {
+      if (isTooOld(process) != isTooOld(dialer.process)) {
+        dialer.turnDown(Closure.TOO_OLD);
+        return;
+      }
       markOpen();
       out.carry(() -> dialer.arrive(dialer::opened));
       receiver = accept.apply(this);

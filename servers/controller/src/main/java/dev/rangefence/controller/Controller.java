@@ -73,7 +73,6 @@ public final class Controller {
   private final AbsentVoters absentVoters;
   private final Absentees absentees;
   private final ExpiredServers expired;
-  private final EarlyServers earlyServers;
   private final RemovalWatch removal;
   private final Witnesses witnesses;
   private final ControllerSettings settings;
@@ -118,7 +117,6 @@ public final class Controller {
     this.absentVoters = new AbsentVoters(loop.clock());
     this.absentees = new Absentees(loop.clock());
     this.expired = new ExpiredServers(loop.clock());
-    this.earlyServers = new EarlyServers(loop.clock());
     this.removal = new RemovalWatch(self.address(), network, loop);
     this.logWitnesses = new LogWitnesses(loop.clock());
     this.witnesses = founders.size() == 1 ? soleFounder : logWitnesses;
@@ -316,9 +314,6 @@ public final class Controller {
     return (call, message) -> {
       if (message instanceof LeaseMessage.Hello hello) {
         logWitnesses.hear(new LogPosition(hello.seen().raftTerm(), hello.seen().index()));
-        if (witnessState().cluster() == null) {
-          earlyServers.onGreeting(hello.self().name(), link.peerVersion());
-        }
         if (!sawVouchedLeader) {
           absentees.onGreeting(hello.self().id());
         }
@@ -334,12 +329,8 @@ public final class Controller {
 
   private CompletableFuture<AdminMessage> checkAndCarryOut(AdminMessage request) {
     StorageWitness leading = witness;
-    if (request instanceof AdminMessage.Create && leading != null && leading.awaitsWord()) {
-      return outdatedNodes
-          .get()
-          .thenComposeAsync(
-              found -> carryOutUnless(earlyServers.addOutdatedTo(found), request), loop);
-    } else if (request instanceof AdminMessage.FinishUpgrade && leader != null) {
+    if ((request instanceof AdminMessage.Create && leading != null && leading.awaitsWord())
+        || (request instanceof AdminMessage.FinishUpgrade && leader != null)) {
       return outdatedNodes.get().thenComposeAsync(found -> carryOutUnless(found, request), loop);
     }
     return carryOut(request);

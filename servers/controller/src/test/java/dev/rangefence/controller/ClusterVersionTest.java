@@ -5,17 +5,20 @@ import static dev.rangefence.core.link.ClusterVersion.V0_3;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.node.About;
+import dev.rangefence.raft.Member;
 import dev.rangefence.store.MemoryStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
+import dev.rangefence.testkit.SimProcess;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A cluster uses new formats only once every node knows them (I10). */
@@ -29,36 +32,34 @@ class ClusterVersionTest extends Story {
     assertThat(restarted.agent.clusterVersion()).isEqualTo(CURRENT);
   }
 
-  /** Either a refusal or the older version would do. */
   @Test
-  void aNewClusterShutsOutNoNodeOfAnOlderRelease() {
+  void noClusterIsCreatedBesideAControllerThatTheHandshakeRefuses() {
     List.of(a, b, c).forEach(owner -> owner.process.crash());
     cluster.storage = new MemoryStorage();
     cluster.tablets.highest.clear();
     restore(0);
-    Owner old = restart(a, V0_3);
-    List.of(b, c).forEach(owner -> restart(owner, CURRENT));
-
-    Throwable refusal = catchThrowable(() -> cluster.await(cluster.admin.create(false)));
     cluster.runFor(seconds(15));
+    SimProcess old = cluster.world.process("old", Role.CONTROLLER).runRelease(V0_3);
+    old.answer(About.PROTOCOL, old.loop(), (_, _) -> new CompletableFuture<>());
+    SimProcess leader = cluster.controllers.get(cluster.leader());
+    var founders = ReleaseCheck.foundersOf(List.of(new Member("old", old.address())), List.of());
+    cluster
+        .running
+        .get(cluster.leader())
+        .checkReleasesWith(() -> ReleaseCheck.outdated(leader, leader.loop(), founders));
 
-    if (refusal == null) {
-      assertThat(old.agent.self()).as("the older server's lease").isNotNull();
-    } else {
-      assertThat(refusal).hasMessageContaining("older release");
-    }
+    assertThatThrownBy(() -> cluster.await(cluster.admin.create(false)))
+        .hasMessageContaining(old.address() + " runs an older release");
+
+    old.crash();
+    cluster.await(cluster.admin.create(false));
   }
 
   @Test
-  void itRisesOnlyOnceNoCacheServerIsOld() {
+  void itRisesOnlyWhenTheUpgradeIsFinished() {
     rebuildTheControllers();
-    restart(a, V0_3);
-
-    assertThatThrownBy(() -> cluster.await(cluster.admin.finishUpgrade()))
-        .hasMessageContaining(a.name() + " runs an older release");
     assertThat(heard()).containsOnly(V0_3);
 
-    restart(a, CURRENT);
     cluster.await(cluster.admin.finishUpgrade());
     cluster.runFor(seconds(0.1));
 
@@ -79,18 +80,20 @@ class ClusterVersionTest extends Story {
   }
 
   @Test
-  void anOldCacheServerGetsNoLeaseAfterwards() {
+  void anOldCacheServerGetsNoLeaseEvenBeforeThat() {
+    rebuildTheControllers();
+
     assertThat(restart(a, V0_3).agent.self()).isNull();
   }
 
   @Test
-  void norAfterARecoveryIfTheClusterFrontsTables() {
+  void aRecoveryRaisesItIfTheClusterFrontsTables() {
     Version version = Version.of(cluster.storage.guard(Fronted.MARK.position()), 1);
     Store store = cluster.storage.open(a.process.loop());
     cluster.await(a.process.call(() -> store.write(Write.of(Fronted.MARK, version, Bytes.EMPTY))));
     rebuildTheControllers();
 
-    assertThat(restart(a, V0_3).agent.self()).isNull();
+    assertThat(cluster.await(cluster.admin.clusterVersion())).isEqualTo(CURRENT);
   }
 
   private Owner restart(Owner owner, ClusterVersion release) {
