@@ -75,8 +75,10 @@ final class UpgradeStoriesTest {
   @ExpectedToFail("every disk is then as after a rollback in which the controllers lost nothing")
   void orIfTheyAllRestartedWhileItWasDown() {
     controllersRestartTogether = true;
+    drainWithOneDownBeforeStorageIsUpgraded();
+    storage.former.onStorage = false;
 
-    aNodeThatWasDrainedWhileItWasDownReturnsAfterTheUpgrade();
+    assertThatItsReturnStopsNothing();
   }
 
   @Test

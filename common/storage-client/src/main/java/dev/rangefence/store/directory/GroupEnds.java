@@ -51,7 +51,9 @@ public final class GroupEnds {
     return has(group) || has(-group);
   }
 
-  /** Whether a stand-in shows that the controllers may have gone back since this entry of theirs. */
+  /**
+   * Whether a stand-in shows that the controllers may have gone back since this entry of theirs.
+   */
   public boolean leapAfter(GroupMark entry) {
     return ends.stream().anyMatch(end -> end.leapsAfter(entry));
   }
