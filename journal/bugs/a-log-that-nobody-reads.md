@@ -13,4 +13,20 @@ Once a node has started, its standard error goes through `LogQueue`: 4 MiB, a th
 | Wait for each line, up to a limit | It keeps the last line before a SIGKILL, but makes a loop wait for another thread when cores are short |
 | A queue that drops | Chosen. An orderly end or a failure waits up to 2 s for it |
 
-The cost: audit lines can be dropped too, after 4 MiB. A linked server has [a queue of its own](a-blocked-logger-holds-up-a-linked-server.md).
+A linked server has [a queue of its own](a-blocked-logger-holds-up-a-linked-server.md).
+
+## Audit lines were dropped too
+
+That was the queue's cost, and any stranger could fill it with failed logins. An operator's later acts then left no line.
+
+Acts and denials now have 4 MiB each, told apart by how the line's message begins. An act's line is never dropped. While their room is full, which takes about 25,000 acts, the node refuses users' acts and backups before they begin. Looks, and what nodes ask of each other, go on.
+
+| Option | Why not |
+|---|---|
+| One room for all audit lines | A stranger's denials would fill it, and so stop every act |
+| Refuse acts as soon as any line waits or is dropped | A stopped collector would keep the operator from `drain` and `recover` |
+| A file in the data folder | A new format, which a full disk or a lost folder defeats |
+
+What stays: denials beyond their room are dropped and counted, since they cannot be refused and have no bound. Lines that wait are lost if the node ends before its reader is back.
+
+Tests: `LogQueueTest`, `AdminAccessTest` and `BackupStoriesTest`.

@@ -34,8 +34,12 @@ final class AdminAccess {
       return completedFuture(
           new Refused("that needs the " + (looks ? "monitor or the read" : "admin") + " right"));
     }
+    boolean audited = !looks && caller.user() != null;
+    if (audited && !Audit.hasRoomForActs()) {
+      return completedFuture(new NotYet(Audit.NO_ROOM, false));
+    }
     CompletableFuture<AdminMessage> reply = carryOut.apply(request);
-    if (!looks && caller.user() != null) {
+    if (audited) {
       reply.thenAccept(outcome -> {
         if (!onlyPutsOff(outcome)) {
           Audit.act(caller.describe(), request, outcome);

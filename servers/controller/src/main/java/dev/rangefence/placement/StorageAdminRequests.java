@@ -61,8 +61,12 @@ final class StorageAdminRequests {
       return fail(
           Kind.REFUSED, "that needs the " + (looks ? "monitor or the read" : "admin") + " right");
     }
+    boolean audited = !looks && caller.user() != null;
+    if (audited && !Audit.hasRoomForActs()) {
+      return fail(Kind.UNAVAILABLE, Audit.NO_ROOM);
+    }
     CompletableFuture<PlacementMessage> reply = carryOut(request);
-    if (!looks && caller.user() != null) {
+    if (audited) {
       reply.thenAccept(outcome -> Audit.act(caller.describe(), request, outcome));
     }
     return reply;

@@ -261,6 +261,9 @@ public final class StorageServer {
       return completedFuture(new BackupMessage.Failed(Kind.REFUSED, "not a request"));
     }
     if (asked.step() instanceof BackupMessage.Confirm) {
+      if (!Audit.hasRoomForActs()) {
+        return completedFuture(new BackupMessage.Failed(Kind.REFUSED, Audit.NO_ROOM));
+      }
       Audit.act(caller.describe(), "a backup of group " + asked.group(), "begun");
     }
     Group group = groups.get(asked.group());

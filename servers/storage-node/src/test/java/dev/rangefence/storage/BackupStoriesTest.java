@@ -1,12 +1,16 @@
 package dev.rangefence.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
@@ -16,11 +20,13 @@ import dev.rangefence.store.backup.BackupMessage.Done;
 import dev.rangefence.store.backup.BackupMessage.Failed;
 import dev.rangefence.store.backup.BackupMessage.ReadValues;
 import dev.rangefence.store.backup.BackupMessage.Values;
+import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +108,27 @@ final class BackupStoriesTest {
   void aViewThatNobodyUsesIsClosed() {
     world.runFor(BackupMessage.VIEW_PATIENCE.plusSeconds(1));
     assertThat(ask(new ReadValues(List.of(KEY)))).isInstanceOf(Failed.class);
+  }
+
+  @Test
+  void noBackupBeginsAndNoUserMovesATabletWhileTheAuditLogIsFull() {
+    backup.appearAs(
+        new Peer(
+            "simulated", null, "cli", Role.CLIENT, Set.of(Right.values()), "ada", "", _ -> true));
+    StorageAdmin admin =
+        new StorageAdmin(
+            backup,
+            backup.loop(),
+            SimStorage.CONTROLLERS.stream().map(SimWorld::addressOf).toList());
+    Audit.admitActsWhile(() -> false);
+    try {
+      assertThat(ask(new Confirm())).asString().contains(Audit.NO_ROOM);
+      assertThatThrownBy(() -> world.await(admin.move(KEY.position(), 1 + group % 3)))
+          .hasMessageContaining(Audit.NO_ROOM);
+    } finally {
+      Audit.admitActsWhile(() -> true);
+    }
+    assertThat(storage.tabletOf(KEY).group()).isEqualTo(group);
   }
 
   private void shut() {

@@ -3,6 +3,7 @@ package dev.rangefence.launcher.roles;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Failures;
@@ -95,6 +96,7 @@ final class NodeProcess {
     }
     RunningNode node = role.start(this);
     System.setErr(log.lines());
+    Audit.admitActsWhile(log::hasRoomForActs);
     host.addHealthNote("log", log::problem);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
     host.markStarted();

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogQueueTest {
+  private static final String ACT =
+      "2027-01-05T10:01:20.869Z INFO Audit - act by user ada at 10.0.0.7 (program cli): Drain:"
+          + " Done";
+  private static final String DENIAL =
+      "2027-01-05T10:01:20.869Z WARN Audit - denied to user eve at 10.0.0.8 (program cli): Drain";
+
   private final CompletableFuture<Void> reading = new CompletableFuture<>();
   private final ByteArrayOutputStream pipe =
       new ByteArrayOutputStream() {
@@ -41,7 +47,6 @@ class LogQueueTest {
   }
 
   @Test
-  @ExpectedToFail("audit lines share the queue, which drops what finds no room")
   void aFloodOfOtherLinesPushesOutNoAuditLine() {
     LogQueue queue = new LogQueue(new PrintStream(pipe, true, UTF_8));
     queue.write(new byte[LogQueue.MAX_BYTES], 0, LogQueue.MAX_BYTES);
@@ -50,5 +55,52 @@ class LogQueueTest {
     queue.drain();
 
     assertThat(pipe.toString(UTF_8).replace("\0", "")).contains("act by user ada");
+  }
+
+  @Test
+  void norADenial() {
+    LogQueue queue = new LogQueue(new PrintStream(pipe, true, UTF_8));
+    queue.write(new byte[LogQueue.MAX_BYTES], 0, LogQueue.MAX_BYTES);
+    queue.lines().println("lost");
+    queue.lines().println(DENIAL);
+    assertThat(queue.problem()).isPresent();
+
+    assertThat(readAll(queue)).contains(DENIAL);
+  }
+
+  @Test
+  void aStrangersDenialsTakeNoRoomFromActsThoughTheyQuoteOne() {
+    LogQueue queue = new LogQueue(new PrintStream(pipe, true, UTF_8));
+    PrintStream log = queue.lines();
+    for (int i = 0; i <= LogQueue.MAX_BYTES / ACT.length(); i++) {
+      log.println(DENIAL + ACT);
+    }
+    assertThat(queue.problem()).get().asString().contains("dropped");
+    assertThat(queue.hasRoomForActs()).isTrue();
+    log.println(ACT);
+
+    assertThat(readAll(queue)).contains(ACT);
+  }
+
+  @Test
+  void actsThatWereUnderWayAreKeptBeyondTheirRoom() {
+    LogQueue queue = new LogQueue(new PrintStream(pipe, true, UTF_8));
+    PrintStream log = queue.lines();
+    int acts = LogQueue.MAX_BYTES / ACT.length() + 10;
+    for (int i = 0; i < acts; i++) {
+      log.println(ACT);
+    }
+    assertThat(queue.hasRoomForActs()).isFalse();
+    assertThat(queue.problem()).get().asString().contains("refused");
+
+    assertThat(readAll(queue)).hasSize(acts).containsOnly(ACT);
+    assertThat(queue.hasRoomForActs()).isTrue();
+    assertThat(queue.problem()).isEmpty();
+  }
+
+  private List<String> readAll(LogQueue queue) {
+    reading.complete(null);
+    queue.written().join();
+    return pipe.toString(UTF_8).replace("\0", "").lines().toList();
   }
 }
