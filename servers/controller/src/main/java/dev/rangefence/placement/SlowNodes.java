@@ -59,12 +59,12 @@ final class SlowNodes {
     }
     spanStarts.put(node, now);
     long count = writes - start.writes();
-    if (count <= 0 || groupsLed == 0) {
+    if (count < 0 || groupsLed == 0) {
       slowSpans.remove(node);
-      return;
+    } else if (count > 0) {
+      double meanMillis = (writeNanos - start.writeNanos()) / 1e6 / count;
+      judge(node, new Pace(count * 1e9 / spanNanos / groupsLed, meanMillis, nowNanos));
     }
-    double meanMillis = (writeNanos - start.writeNanos()) / 1e6 / count;
-    judge(node, new Pace(count * 1e9 / spanNanos / groupsLed, meanMillis, nowNanos));
   }
 
   boolean isSlow(String node, long nowNanos) {
@@ -79,7 +79,10 @@ final class SlowNodes {
     paces.put(node, pace);
     int weight = lagsBehindTheOthers(pace, LEAST_WRITES_PER_SECOND) ? WEIGHT_OF_A_BUSY_SPAN : 1;
     if (!lagsBehindTheOthers(pace, 0)) {
-      slowSpans.remove(node);
+      // Under light load chance decides who gets more writes, so that clears nobody.
+      if (pace.meanMillis() < SLOW_WRITE_MILLIS || pace.perSecond() >= LEAST_WRITES_PER_SECOND) {
+        slowSpans.remove(node);
+      }
     } else if (slowSpans.merge(node, weight, Integer::sum) >= SLOW_SPANS * WEIGHT_OF_A_BUSY_SPAN
         && !isSlow(node, pace.endNanos())) {
       restEndsNanos.put(node, pace.endNanos() + REST.toNanos());

@@ -31,7 +31,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the planners make of a plan and some reports. Each node's name is one letter. */
 final class PlannersTest {
@@ -234,7 +233,6 @@ final class PlannersTest {
   }
 
   @Test
-  @ExpectedToFail("one second in which its peers get fewer writes begins the count again")
   void alsoIfThatLoadIsUneven() {
     threeGroups();
     takes("a", 100, 900);
@@ -247,6 +245,37 @@ final class PlannersTest {
     }
 
     assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("b")));
+  }
+
+  @Test
+  void alsoIfSomeSecondsHaveNoWrite() {
+    threeGroups();
+    takes("bc", 10, 5);
+
+    for (int turn = 0; turn < 24; turn++) {
+      takes("a", 0, 0);
+      pass(Duration.ofSeconds(3));
+      takes("a", 10, 900);
+      pass(Duration.ofSeconds(7));
+    }
+
+    assertThat(leaderSteps()).containsExactly(new Send(1, new Order.TransferLead("b")));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"it is quick, 100, 5", "its group is hot, 2000, 250"})
+  void butNotIfNowAndThen(String story, int rate, int millis) {
+    threeGroups();
+    takes("bc", 100, 5);
+
+    for (int turn = 0; turn < 10; turn++) {
+      takes("a", 100, 900);
+      pass(Duration.ofSeconds(60));
+      takes("a", rate, millis);
+      pass(Duration.ofSeconds(3));
+    }
+
+    assertThat(leaderSteps()).isEmpty();
   }
 
   @Test
