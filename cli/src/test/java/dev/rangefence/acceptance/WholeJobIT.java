@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.Role;
 import java.io.IOException;
@@ -16,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -157,6 +161,25 @@ class WholeJobIT {
 
     assertThat(link).isSymbolicLink();
     assertThat(target).content().contains("fresh").doesNotContain("stale");
+  }
+
+  /** A limit on the size of files fails a write as a full disk does. */
+  @Test
+  void aWriteThatFindsNoRoomNamesItsPlace() throws Exception {
+    byte[] noise = new byte[5 << 20];
+    new Random(1).nextBytes(noise);
+    try (RangefenceClient client = SCRATCH.newClient()) {
+      client.put(Key.of("large"), Bytes.wrap(noise));
+    }
+    Cli cramped =
+        Cli.on(SCRATCH)
+            .with("RANGEFENCE_JAVA_OPTS", "-XX:-UseZGC -XX:+UseSerialGC") // ZGC's heap is a file.
+            .under("sh", "-c", "ulimit -f 4096 && exec \"$@\"", "sh");
+
+    for (String command : List.of("export", "backup")) {
+      Path place = folder.resolve(command);
+      cramped.run(command, place).fails(3, place + ": File too large");
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.rangefence.cli.backup;
 
 import dev.rangefence.cli.common.ClosedCluster;
+import dev.rangefence.cli.common.FileFailures;
 import dev.rangefence.cli.common.LostTablets;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.ClusterAccess;
@@ -69,10 +70,18 @@ public final class BackupCommand extends TargetedCommand {
     }
     BackupFolder folder = new BackupFolder(path);
     ClosedCluster.refuse(target.admin());
-    if (join) {
-      help(folder);
-      return;
+    try {
+      if (join) {
+        help(folder);
+      } else {
+        lead(folder);
+      }
+    } catch (IOException e) {
+      throw FileFailures.naming(path, e);
     }
+  }
+
+  private void lead(BackupFolder folder) throws IOException {
     if (target.storage().overview().join().groups().isEmpty()) {
       throw new CommandFailure(
           Exit.REFUSED,

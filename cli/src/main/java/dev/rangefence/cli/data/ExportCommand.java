@@ -2,6 +2,7 @@ package dev.rangefence.cli.data;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.ClosedCluster;
+import dev.rangefence.cli.common.FileFailures;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
 import dev.rangefence.raft.Folders;
@@ -50,6 +51,14 @@ public final class ExportCommand extends TargetedCommand {
 
   @Override
   protected void run() throws IOException {
+    try {
+      exportToFile();
+    } catch (IOException e) {
+      throw FileFailures.naming(file.toString().equals("-") ? "standard output" : file, e);
+    }
+  }
+
+  private void exportToFile() throws IOException {
     if (file.toString().equals("-")) {
       export(new FileOutputStream(FileDescriptor.out));
       return;

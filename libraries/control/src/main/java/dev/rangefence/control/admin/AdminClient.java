@@ -302,7 +302,9 @@ public final class AdminClient implements AutoCloseable {
         case NotLeader(@Nullable Address leader, List<Address> controllers) -> {
           finder.known().add(controllers);
           finder.missed(from, leader);
-          retry("no controller leads; most of " + controllers + " must be up, with their data");
+          retry(
+              "no controller leads; most of %s must be up, with their data. If that is lost, run 'rangefence recover'"
+                  .formatted(controllers));
         }
         case NotYet(String reason, boolean underWay) -> {
           mayHaveEffect |= underWay;
