@@ -169,6 +169,23 @@ def test_a_rollback_works_in_the_middle_of_the_roll(plane: ControlPlane) -> None
     assert "updateStrategy" not in manifest
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the sets that Helm kept are not in its manifest"
+)
+def test_helm_3_could_roll_back_before_the_roll(plane: ControlPlane) -> None:
+    """It fails at a live object that the earlier manifest has and the later one lacks."""
+    release = of_last_chart(plane)
+    finish(release, release.roll())
+    release.helm("upgrade", "--reuse-values")
+
+    def live_objects_of(revision: int) -> set[str]:
+        manifest = release.call("helm", "get", "manifest", "shop", f"--revision={revision}")
+        words = "get", "-f", "-", "--ignore-not-found", "-o", "name"
+        return set(release.call("kubectl", *words, text=manifest).split())
+
+    assert live_objects_of(1) <= live_objects_of(2)
+
+
 def test_the_last_chart_gives_way_and_returns_one_pod_at_a_time(plane: ControlPlane) -> None:
     release = of_last_chart(plane)
     upgrade = "upgrade", "--reuse-values", "--set=controller.image=next"
