@@ -153,7 +153,7 @@ final class Run<C, R> {
             log,
             driver,
             vitals.logLimit,
-            new Stragglers(gossip, changes, progress, context.loop().clock()));
+            new Stragglers(gossip, changes::membership, progress, context.loop().clock()));
     scrubber =
         new Scrubber(
             shelf, context.settings().scrubPause(), context.loop(), context.workers(), faults);

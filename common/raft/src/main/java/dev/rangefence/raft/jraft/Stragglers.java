@@ -7,8 +7,8 @@ import dev.rangefence.raft.admission.Gossip;
 import dev.rangefence.raft.admission.ReplicaState;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -22,28 +22,31 @@ final class Stragglers {
   private record Stored(long index, long atNanos) {}
 
   private final Gossip gossip;
-  private final Changes changes;
+  private final Supplier<Membership> membership;
   private final VoterProgress progress;
   private final Clock clock;
   private final Map<String, Stored> advancing = new HashMap<>();
 
-  Stragglers(Gossip gossip, Changes changes, VoterProgress progress, Clock clock) {
+  /** When each peer was last a member. A learner is none between two attempts to add it. */
+  private final Map<String, Long> memberNanos = new HashMap<>();
+
+  Stragglers(Gossip gossip, Supplier<Membership> membership, VoterProgress progress, Clock clock) {
     this.gossip = gossip;
-    this.changes = changes;
+    this.membership = membership;
     this.progress = progress;
     this.clock = clock;
   }
 
   /** Whether a peer that has room to catch up is known to lack the entry. Call it every tick. */
   boolean anyLacks(long index) {
-    Membership members = changes.membership();
-    List<String> peers =
-        Stream.concat(members.voters().stream(), members.learners().stream())
-            .map(Member::name)
-            .toList();
-    advancing.keySet().retainAll(peers);
+    Membership members = membership.get();
+    long now = clock.nanos();
+    Stream.concat(members.voters().stream(), members.learners().stream())
+        .forEach(member -> memberNanos.put(member.name(), now));
+    memberNanos.values().removeIf(then -> now - then > MEMORY_NANOS);
+    advancing.keySet().retainAll(memberNanos.keySet());
     boolean lacking = false;
-    for (String peer : peers) {
+    for (String peer : memberNanos.keySet()) {
       lacking |=
           isAdvancingBelow(peer, index)
               || (gossip.lacks(peer, index)
@@ -65,7 +68,7 @@ final class Stragglers {
 
   /** Whether a voter has been silent for a while. */
   boolean anyIsAway() {
-    return changes.membership().voters().stream()
+    return membership.get().voters().stream()
         .map(Member::name)
         .anyMatch(peer -> gossip.isFar(peer) && gossip.stateOf(peer).isEmpty());
   }
