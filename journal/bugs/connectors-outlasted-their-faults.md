@@ -10,7 +10,7 @@ After a timeout the client now keeps the connection out of the pool, and sends a
 At first only the `PING` counted. An independent test queued 6,000 writes ahead of it on a single connection, and 5,714 ended unknown. Replies to other code's commands still go unseen.
 Closing at the first timeout would cut a shared connection whenever a snapshot's last step had a millisecond left.
 A silent handshake is ended too, since `connectTimeout` covers only the dial. A connection that is dialling is left alone: by reading, `destroy` and `connect` would start a second loop on one queue of replies.
-A pool's new connection that is silent in its first handshake never reaches us, and keeps its place in the pool.
+A pool's new connection that is silent in its first handshake [needed another fix](silent-handshakes-fill-nodes-pool.md).
 
 Test: `links.test.ts`, which stalls a link at each byte.
 

@@ -1,7 +1,7 @@
 import { type Key, toBytes, type Version } from "./answers.js";
 import type { Batch, Condition } from "./batch.js";
 import { ReadError } from "./errors.js";
-import { exchange, type Redis } from "./exchange.js";
+import { exchange, type Redis, Watchdog } from "./exchange.js";
 import { type Answers, type Clause, distinct, Reader } from "./reader.js";
 import { CLAUSES_IN_A_COMMAND, readInSteps } from "./snapshot.js";
 
@@ -24,6 +24,9 @@ export class Client extends Reader {
     // A pool shows its prefix nowhere else.
     if ("_keyPrefix" in redis && redis._keyPrefix) {
       throw new TypeError("keyPrefix is not supported: leave it out, and put it into your keys");
+    }
+    if (!("execute" in redis)) {
+      Watchdog.of(redis); // It must see a handshake begin, to know that it may end it.
     }
     this.#redis = redis;
     this.#timeout = timeout;

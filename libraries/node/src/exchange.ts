@@ -1,6 +1,7 @@
 import { errorMonitor } from "node:events";
 import { ClientOfflineError, ErrorReply, RESP_TYPES, TimeoutError, TimeoutReadError } from "redis";
 import type { Key } from "./answers.js";
+import { noticingDials } from "./dials.js";
 import { ConflictError, RefusedError, UnknownOutcomeError, type WriteError } from "./errors.js";
 
 /** What `createClient` of node-redis makes. */
@@ -30,6 +31,9 @@ const AS_BYTES = { [RESP_TYPES.BLOB_STRING]: Buffer };
 /** A gateway answers each command within 2 s. */
 const PROBE = { timeout: 2000, rejectInFlight: true };
 
+/** As long as node-redis gives the dial itself. */
+const FIRST_HANDSHAKE_MILLIS = 5000;
+
 /** Sends a command at most once. A pool gets its connection back only with no reply outstanding. */
 export function exchange(redis: Redis, words: Key[], timeout: number): Promise<Result> {
   return new Promise((resolve) => {
@@ -48,7 +52,11 @@ export function exchange(redis: Redis, words: Key[], timeout: number): Promise<R
         }
       }
     };
-    ("execute" in redis ? redis.execute(use) : use(redis)).catch((cause: Error) => {
+    const used =
+      "execute" in redis
+        ? noticingDials(() => redis.execute(use), Watchdog.limitFirstHandshake)
+        : use(redis);
+    used.catch((cause: Error) => {
       if (!decided) {
         decided = true;
         resolve({ cause, outcome: RefusedError });
@@ -90,20 +98,33 @@ function isLoggedOut(cause: unknown): boolean {
 }
 
 /** Replaces a socket that is silent or logged out. node-redis would keep it for ever. */
-class Watchdog {
+export class Watchdog {
   static readonly #all = new WeakMap<Connection, Watchdog>();
   replies = 0;
   #inHandshake = false;
   #probing = false;
+  #awaitedByPool = false;
+  #handshakeLimit: NodeJS.Timeout | undefined;
 
   static of(connection: Connection): Watchdog {
     return Watchdog.#all.get(connection) ?? new Watchdog(connection);
+  }
+
+  /** No call can time out on a connection that its pool has never lent. Closing it frees its place. */
+  static limitFirstHandshake(connection: Connection): void {
+    Watchdog.of(connection).#awaitedByPool = true;
   }
 
   private constructor(readonly connection: Connection) {
     for (const event of ["connect", "ready", "end", errorMonitor]) {
       connection.on(event, () => {
         this.#inHandshake = event === "connect";
+        this.#awaitedByPool &&= event !== "ready";
+        clearTimeout(this.#handshakeLimit);
+        if (this.#inHandshake && this.#awaitedByPool) {
+          this.#handshakeLimit = setTimeout(() => connection.destroy(), FIRST_HANDSHAKE_MILLIS);
+          this.#handshakeLimit.unref();
+        }
       });
     }
     Watchdog.#all.set(connection, this);

@@ -158,6 +158,34 @@ test("a dial that fails does not speak for a write on another connection", async
   equal((await witness.get("{dial}")).version, written);
 });
 
+test("a pool gets back the places of new connections whose handshakes are silent", async (t) => {
+  const relay = new Relay();
+  const pool = createClientPool({ url: await relay.listen() }, { maximum: 3, minimum: 0 });
+  await pool.connect();
+  t.after(() => pool.destroy());
+  relay.pass = (data, to, link) => link >= 3 && to.write(data);
+  const client = new Client(pool, PATIENT);
+  const { version } = await witness.get("{mute}");
+  await Promise.all(
+    [1, 2, 3].map(() => rejects(client.put("{mute}", "", { ifVersion: version }), RefusedError)),
+  );
+  await awaitOwnAnswer(client);
+  equal((await witness.get("{mute}")).value, null);
+});
+
+test("a silent handshake is ended too if it began before the first call", async (t) => {
+  const relay = new Relay();
+  const redis = await createClient({ url: await relay.listen() })
+    .on("error", ignore)
+    .connect();
+  t.after(() => redis.destroy());
+  const client = new Client(redis, { timeout: 200 });
+  relay.pass = (data, to, link) => link !== 1 && to.write(data);
+  relay.cut();
+  await new Promise((resolve) => redis.once("connect", resolve));
+  await awaitOwnAnswer(client);
+});
+
 test("a write that the pool has refused is not sent later", async () => {
   let late = async (): Promise<void> => {};
   const client = new Client({

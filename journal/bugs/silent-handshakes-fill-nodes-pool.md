@@ -1,0 +1,31 @@
+# Silent handshakes filled Node's pool
+
+An independent test found it. A gateway froze behind a balancer, which later sent new connections to a sound one. After one burst of calls, every call failed with "Timeout waiting for a client", for as long as that gateway stayed frozen.
+
+## Cause
+
+Each waiting call makes the pool dial. The frozen gateway's kernel accepts, and node-redis has no limit on the handshake. The pool lends a connection only after that, so [our watchdog](connectors-outlasted-their-faults.md) never saw these, and they kept all 100 places.
+
+## Fix
+
+The client notices the connections that a pool dials for its calls, and closes one whose first handshake takes 5 s. The pool then forgets it, and the next call dials again.
+A pool has no event for its dials, so the client wraps the `connect` of node-redis, and looks only while it is asking a pool for a connection.
+
+| Option | Verdict |
+|---|---|
+| Destroy the pool, and connect it again | It ends the application's own commands, and a pool whose `connect` fails stays closed |
+| The pool's `_rejectQueued` | It is internal, and also fails the calls that wait for a sound reconnect, with an unknown outcome |
+| `socketTimeout` | Users would have to set it, and it closes idle connections too |
+| Node's channel `net.client.socket` | As far as we know, Node 20 does not report TLS sockets there |
+
+The watchdog also missed a handshake that had begun before a connection's first call, and then never ended it. It now watches a single connection from `new Client` on, and a pool's from its dial.
+
+Python has no such gap, by reading: it dials inside the call, under `socket_timeout`, and gives the place back when that fails.
+
+## Cost
+
+A pool cannot grow over a link whose handshake takes more than 5 s. Connections that the pool dials for your own commands, or in `connect()`, keep node-redis's behaviour until they are first lent to the client.
+
+## Tests
+
+Two in `links.test.ts`, which failed first. The independent test's script passes on real processes, with 100 places and with 5.
