@@ -9,7 +9,7 @@ We read each hunk that removes a line from a test, scenario, checker, model or t
 
 | What | Verdict |
 |---|---|
-| No test had `create` meet the real refusal of a 0.3 node | **Restored** for controllers and storage nodes, in `ReleaseCheckTest`. It fails if that refusal is taken for silence. `ClusterVersionTest` still lets a cache server of 0.3 speak, which a real link does not |
+| No test had `create` meet the real refusal of a 0.3 node | **Restored.** [Simulated links now refuse it too](bugs/create-shuts-out-an-older-node.md), and `ReleaseCheckTest` fails if that refusal is taken for silence |
 | `upgrade` has 16 cores, where it had 8 | [An easing](bugs/the-fault-proxy-starves-new-connections.md#sixteen-cores-for-upgrade), and it stays. On eight cores the result depended on the host. Its load, seed and limits are the same |
 | `FanOutTest`'s queue after a stall | [A bug that seed 1 had hidden](bugs/two-tests-passed-by-their-seed.md). The same limits now hold for 40 seeds, in a marked test with a line in the README |
 | `HotKeysTest` allows one estimate 60%, where it allowed 35% | It stays. Ten seeds must now have a mean within 20%, so a bias of 30%, which could pass before, fails |

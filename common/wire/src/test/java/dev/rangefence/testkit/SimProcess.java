@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** One run of one program, on a machine of its own. To restart it, ask the world for a new one. */
 public final class SimProcess implements Network, Server {
@@ -35,7 +34,6 @@ public final class SimProcess implements Network, Server {
   private final Set<SimLink<?>> links = new LinkedHashSet<>();
   private final Affiliation affiliation = new Affiliation();
   private ClusterVersion version = ClusterVersion.CURRENT;
-  private @Nullable Closure refusal;
   private Peer identity;
   private int accepted;
   private boolean crashed;
@@ -169,19 +167,12 @@ public final class SimProcess implements Network, Server {
     served.remove(protocol.name());
   }
 
-  /** Ends the handshake of each new link in this way. */
-  public void refuseLinks(Closure why) {
-    refusal = why;
-  }
-
   @SuppressWarnings("unchecked") // A protocol's name decides its type of message.
   <M> void accept(SimLink<M> dialer, Protocol<M> protocol, Peer caller) {
     Served<M> service = (Served<M>) served.get(protocol.name());
     Closure mismatch = Affiliation.mismatch(protocol, caller.clusterId(), name(), affiliation.id());
     if (crashed || service == null) {
       dialer.turnDown(Closure.lost("connection refused"));
-    } else if (refusal != null) {
-      dialer.turnDown(refusal);
     } else if (!protocol.callers().contains(caller.role())) {
       dialer.turnDown(Closure.rejected(caller.role() + " may not speak " + protocol.name()));
     } else if (mismatch != null) {

@@ -5,7 +5,6 @@ import static dev.rangefence.core.link.ClusterVersion.V0_3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.About;
@@ -63,10 +62,9 @@ class ReleaseCheckTest {
             "up does not answer", "silent does not answer", "draining does not answer");
   }
 
-  /** A real link to release 0.3 never opens. */
   @Test
   void aFounderWhoseLinksAreRefusedAsTooOldIsNamedButOneThatHasNotStartedIsNot() {
-    start("old", Role.STORAGE, V0_3).refuseLinks(Closure.TOO_OLD);
+    start("old", Role.STORAGE, V0_3);
     List<Member> founders =
         Stream.of("old", "absent").map(name -> new Member(name, SimWorld.addressOf(name))).toList();
 
