@@ -299,6 +299,16 @@ class PromotionsTest {
     assertThat(objectionTo(node.store.gate().mark())).contains("lacks acknowledged commits");
   }
 
+  @Test
+  @ExpectedToFail("that is just what a fail-over looks like")
+  void norIfItGoesDownAsTheTrialBegins() {
+    promoteOnceCaughtUp();
+
+    primary.close();
+
+    assertThat(objectionTo(node.store.gate().mark())).isNotNull();
+  }
+
   /** The paused sender stands for a cut link, so the primary still tries to commit. */
   @Test
   void butAPrimaryCountsNoCommitOnceItsSynchronousStandbyIsPromoted() throws Exception {

@@ -150,6 +150,16 @@ final class FakeDatabase {
     };
   }
 
+  /** Like {@link #copy}, but the accounts of later admissions go too. */
+  Runnable backUp() {
+    Runnable contents = copy();
+    int accountsThen = accounts.size();
+    return () -> {
+      contents.run();
+      accounts.subList(accountsThen, accounts.size()).clear();
+    };
+  }
+
   /** Returns what leads the address back to this very server, which has run on meanwhile. */
   Runnable keepRunning() {
     Runnable contents = copy();

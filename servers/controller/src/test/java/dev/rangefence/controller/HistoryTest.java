@@ -600,6 +600,40 @@ class HistoryTest {
     assertThat(commit(owner)).isTrue();
   }
 
+  @Test
+  void norIfTheDatabaseHadRestartedBeforeItWasRestored() {
+    acceptALossOfTwoAdmissionsBehindTheOwnersBack(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail("only the leader that ended an admission remembers its counts")
+  void evenIfTheLeaderHasChangedInBetween() {
+    acceptALossOfTwoAdmissionsBehindTheOwnersBack(() -> {
+      cluster.crashController(cluster.leader());
+      cluster.runFor(seconds(10));
+    });
+  }
+
+  private void acceptALossOfTwoAdmissionsBehindTheOwnersBack(Runnable inBetween) {
+    start(1);
+    Runnable restore = database.backUp();
+    assertThat(commit(owner)).isTrue();
+    cluster.runFor(seconds(0.5));
+    owner.process.pause();
+    database.restart();
+    cluster.runFor(seconds(15));
+    inBetween.run();
+    restore.run();
+    cluster.runFor(seconds(5));
+    assertThat(acceptLoss()).isPositive();
+    cluster.runFor(seconds(15));
+
+    owner.process.resume();
+
+    cluster.runFor(seconds(10));
+    assertThat(commit(owner)).isTrue();
+  }
+
   /** Earlier recoveries would have raised it so far. */
   private void startInALateLife() {
     start(1);

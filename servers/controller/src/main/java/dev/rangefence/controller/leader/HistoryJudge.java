@@ -19,6 +19,8 @@ import dev.rangefence.store.history.Sighting.Instance;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +59,7 @@ final class HistoryJudge {
               + " reported what it acknowledged, or has lost its lease");
   private static final Duration REVIEW_PAUSE = Duration.ofMillis(500);
   private static final int MAX_NAMED = 8;
+  private static final int MAX_ENDED = 32;
 
   /** So long without a look, a leader gives way if a cache server sees the database. */
   private static final Duration BLINDNESS = Duration.ofSeconds(3);
@@ -77,6 +81,9 @@ final class HistoryJudge {
 
   /** Each server's latest mark, until it has been told that this is committed. */
   private final Map<ServerRecord, CommitMark> unrecorded = new LinkedHashMap<>();
+
+  /** The marks with which this leader's latest admissions ended. A restore loses their accounts. */
+  private final Deque<CommitMark> ended = new ArrayDeque<>();
 
   private final Absentees absentees;
   private CommitMark acknowledged;
@@ -359,9 +366,15 @@ final class HistoryJudge {
 
   /** A server that returns must not stop the cluster over this loss again (H10). */
   private CompletableFuture<?> noteAcceptedLoss(Instance found) {
-    return found.id() == lossAcceptedOn
-        ? store.giveUp(found.id(), acknowledged)
-        : CompletableFuture.completedFuture(null);
+    if (found.id() != lossAcceptedOn) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.allOf(
+        Stream.concat(
+                ended.stream().filter(it -> !found.mark().isPastAdmissionOf(it)),
+                Stream.of(acknowledged))
+            .map(lost -> store.giveUp(found.id(), lost))
+            .toArray(CompletableFuture[]::new));
   }
 
   private void onCommitted(Instance on, Sighting done, Consumer<Instance> next) {
@@ -411,6 +424,10 @@ final class HistoryJudge {
           judging = false;
           lacking = null;
           lossAcceptedOn = Instance.NONE.id();
+          if (ended.size() == MAX_ENDED) {
+            ended.removeFirst();
+          }
+          ended.add(acknowledged);
           acknowledged = acknowledged.max(instance.mark());
           then.run();
         });
