@@ -72,3 +72,4 @@ An uncounted commit goes first, so a primary whose synchronous standby was promo
 So does one that commits through another synchronous standby for 2 s.
 
 **Left.** A primary that goes down within seconds of the promotion, before or after it, is what a fail-over looks like. So is one whose trial began while no controller led. The writes are then on the promoted host, and the former primary is refused.
+`norIfItGoesDownAsTheTrialBegins` is expected to fail.

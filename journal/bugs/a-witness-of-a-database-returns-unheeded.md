@@ -18,5 +18,5 @@ If not, it reports an admission that no database has had. The controllers commit
 
 **Tests.** `HistoryTest.aServerThatReturnsTellsOfALossThoughOtherCommitsHaveTakenItsCounts` and `butNotOfOneThatWasAcceptedWhileItWasAway`, `PromotionsTest.aCopyAccountsForNoCommitWhoseCountAnotherTookUntilItIsGivenUp`, and `model/testimony.pml` with two planted bugs.
 
-**Cost.** Up to 32 small rows for each admission, which are never deleted. `accept-loss` is needed once more if a server returns with a lost mark from an earlier admission than the one given up, or if a leader of an earlier release took the consent.
+**Cost.** Up to 32 small rows for each admission, which are never deleted. `accept-loss` is needed once more if a server returns with a lost mark from [an admission that an earlier leader ended](an-accepted-loss-stops-the-cluster-again.md), or if a leader of an earlier release took the consent.
 A cache server of an earlier release asks nothing, and one that has restarted remembers nothing.
