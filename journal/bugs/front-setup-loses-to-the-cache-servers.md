@@ -11,3 +11,5 @@ Setup now first drops the objects that the servers take first. It waits 600 ms, 
 Another independent test found that the upgrade from 0.4.0 failed beside reads. A read takes the list of names and then its tables, and setup did the opposite. It now takes that list first (`setupNeedsNoSecondTryBesideARead` in `UpgradeTest`).
 
 These early drops broke setup beside an event trigger that logs dropped objects to a fronted table, as a third test found: its writes queued triggers on a table that setup then could not drop. Setup now lets them queue nothing.
+
+With those early locks and drops taken out, `setupNeedsNoSecondTryBesideARead` and all three cases of `setupNeedsNoSecondTryBesideACacheServer` end in a deadlock.

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer with no receipt commits only once no lease runs, and its generation never returns. */
 final class UnansweredWritersTest extends Stage {
@@ -98,6 +99,15 @@ final class UnansweredWritersTest extends Stage {
     superuser.run("alter function rangefence_guard.trip_unseen security invoker");
     owner.run(READ_ONLY);
     assertThatTheGenerationHasEnded();
+  }
+
+  @Test
+  @ExpectedToFail("it then needs CLUSTER, which waits for the dump's lock")
+  void norDoesItThenWaitForADump() throws Exception {
+    logAllDdl();
+    superuser.run("alter function rangefence_guard.trip_unseen security invoker");
+    superuser.run(AS_A_DUMP);
+    assertThat(commitOrWait(READ_ONLY)).isCompleted();
   }
 
   @Test
