@@ -48,17 +48,20 @@ create function record_opening() returns trigger language plpgsql security defin
 declare
   opening jsonb := concat(new.opening)::jsonb;
   was text := current_setting('session_replication_role');
-  eager pg_event_trigger[];
+  eager pg_event_trigger[] := '{}';
   one pg_event_trigger;
 begin
   if tg_relid <> 'rangefence_front.next_opening'::regclass
       or current_setting('transaction_isolation') <> 'read committed' then
     raise insufficient_privilege;
   end if;
-  -- Another session's ALTER EVENT TRIGGER waits here. It would fail if it waited for a row that we have changed.
-  lock table pg_event_trigger in share row exclusive mode;
-  eager := array(select t from pg_event_trigger t
-    where evtenabled in ('A', 'R') and not starts_with(evtname, 'rangefence_'));
+  if exists (select from pg_event_trigger where evtenabled in ('A', 'R') and not starts_with(evtname, 'rangefence_')) then
+    -- A later ALTER EVENT TRIGGER waits here. It would fail if it waited for a row that we have changed.
+    -- An earlier one is waited for, so that we put back no older state.
+    lock table pg_event_trigger in share row exclusive mode;
+    eager := array(select t from pg_event_trigger t
+      where evtenabled in ('A', 'R') and not starts_with(evtname, 'rangefence_') for update);
+  end if;
   set local session_replication_role = replica;
   foreach one in array eager loop execute format('alter event trigger %I disable', one.evtname); end loop;
   execute ddl_to_record(opening);

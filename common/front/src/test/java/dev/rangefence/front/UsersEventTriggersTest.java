@@ -63,6 +63,22 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
+  void orJustBeforeOne() throws Exception {
+    reopenUnder("insert into public.ddl_log values (tg_tag)", "enable always");
+    owner.run("truncate grants");
+    Session other = login("rangefence");
+    other.run("begin; alter event trigger audit enable");
+    CompletableFuture<Void> opening = begin(relay, "select rangefence_front.tend(77, null)");
+    await("exists (select from pg_locks where not granted)");
+    other.run("commit");
+    opening.join();
+    assertThat(standing().kept()).containsExactly("acl");
+    assertThat(owner.text("select tag from ddl_log")).isEmpty();
+    assertThat(owner.text("select evtenabled from pg_event_trigger where evtname = 'audit'"))
+        .contains("O");
+  }
+
+  @Test
   void setupRunsBesideOneThatWritesAFrontedTable() throws Exception {
     reopenUnder("insert into public.grants select generate_series(3, 30)", "enable");
     superuser.run(Schemas.guardFor("owner"));
