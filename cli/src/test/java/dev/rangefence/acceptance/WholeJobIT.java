@@ -153,6 +153,12 @@ class WholeJobIT {
   }
 
   @Test
+  void anImportThatCannotReadItsFileLeavesNoDoubt() {
+    real.run("import", "--overwrite", folder.resolve("typo")).fails(2, "no such file", "typo");
+    real.run("import", "--overwrite", folder).fails(3, folder + ": Is a directory");
+  }
+
+  @Test
   void anExportGoesWhereItsLinkLeads() throws IOException {
     real.ok("put", "linked", "fresh");
     Path target = Files.writeString(folder.resolve("target"), line("linked", "stale"));

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.rangefence.cli.common.FileFailures;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.client.BulkWriter;
@@ -239,6 +240,9 @@ public final class ImportCommand extends TargetedCommand {
         throw begun
             ? new CommandFailure(Exit.UNKNOWN, String.valueOf(e.getMessage()), e)
             : wrongInput;
+      }
+      if (!begun && e instanceof IOException unreadable) {
+        throw FileFailures.naming(input.name(), unreadable);
       }
       if (!begun && e.getCause() instanceof RefusedException) {
         throw new CommandFailure(Exit.REFUSED, failure + ". " + NOTHING_WRITTEN, e);
