@@ -8,11 +8,12 @@ Each waiting call makes the pool dial. The frozen gateway's kernel accepts, and 
 
 ## Fix
 
-The client notices the connections that a pool dials for its calls, and closes one whose first handshake takes 5 s. The pool then forgets it, and the next call dials again.
+The client notices the connections that a pool dials for its calls, and has one dial again if its first handshake takes 5 s. It stops once the pool is closing.
 A pool has no event for its dials, so the client wraps the `connect` of node-redis, and looks only while it is asking a pool for a connection.
 
 | Option | Verdict |
 |---|---|
+| Only close the connection | We did that first. An independent test paused a gateway for 7 s: patient calls failed at 5 s, and the pool dialled for none of those that waited for a place |
 | Destroy the pool, and connect it again | It ends the application's own commands, and a pool whose `connect` fails stays closed |
 | The pool's `_rejectQueued` | It is internal, and also fails the calls that wait for a sound reconnect, with an unknown outcome |
 | `socketTimeout` | Users would have to set it, and it closes idle connections too |
@@ -24,8 +25,8 @@ Python has no such gap, by reading: it dials inside the call, under `socket_time
 
 ## Cost
 
-A pool cannot grow over a link whose handshake takes more than 5 s. Connections that the pool dials for your own commands, or in `connect()`, keep node-redis's behaviour until they are first lent to the client.
+A pool cannot grow over a link whose handshake takes more than 5 s. While a gateway is frozen, each such connection dials it every 5 s. Connections that the pool dials for your own commands, or in `connect()`, keep node-redis's behaviour until they are first lent to the client.
 
 ## Tests
 
-Two in `links.test.ts`, which failed first. The independent test's script passes on real processes, with 100 places and with 5.
+Four in `links.test.ts`, of which three failed first. Both independent tests' scripts pass on real processes.

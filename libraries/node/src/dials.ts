@@ -1,28 +1,32 @@
 import { RedisClient } from "redis";
 
-type Dialled = typeof RedisClient.prototype;
+/** Takes over a pool's first `connect` of one connection. */
+type Dial = (
+  connection: typeof RedisClient.prototype,
+  connect: () => Promise<unknown>,
+) => Promise<unknown>;
 
-let onDial: ((connection: Dialled) => void) | undefined;
+let current: Dial | undefined;
 let wrapped = false;
 
 /**
- * Runs `borrow`, and shows each connection that a pool begins to dial in it. A pool has no event for
+ * Runs `borrow`, and has `dial` open each connection that a pool makes in it. A pool has no event for
  * those, and lends them only after their handshakes. So this wraps the `connect` of node-redis.
  */
-export function noticingDials<T>(borrow: () => T, notice: (connection: Dialled) => void): T {
+export function diallingWith<T>(dial: Dial, borrow: () => T): T {
   if (!wrapped) {
     wrapped = true;
     RedisClient.prototype.connect = new Proxy(RedisClient.prototype.connect, {
-      apply(connect, connection, none) {
-        onDial?.(connection);
-        return Reflect.apply(connect, connection, none);
+      apply(original, connection, none) {
+        const connect = (): Promise<unknown> => Reflect.apply(original, connection, none);
+        return current ? current(connection, connect) : connect();
       },
     });
   }
-  onDial = notice;
+  current = dial;
   try {
     return borrow();
   } finally {
-    onDial = undefined;
+    current = undefined;
   }
 }

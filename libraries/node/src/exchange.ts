@@ -1,7 +1,7 @@
 import { errorMonitor } from "node:events";
 import { ClientOfflineError, ErrorReply, RESP_TYPES, TimeoutError, TimeoutReadError } from "redis";
 import type { Key } from "./answers.js";
-import { noticingDials } from "./dials.js";
+import { diallingWith } from "./dials.js";
 import { ConflictError, RefusedError, UnknownOutcomeError, type WriteError } from "./errors.js";
 
 /** What `createClient` of node-redis makes. */
@@ -17,6 +17,7 @@ export interface Connection {
 /** What `createClientPool` of node-redis makes. */
 export interface Pool {
   readonly isOpen: boolean;
+  readonly isClosing?: boolean;
   execute(task: (connection: Connection) => Promise<void>): Promise<unknown>;
 }
 
@@ -52,17 +53,20 @@ export function exchange(redis: Redis, words: Key[], timeout: number): Promise<R
         }
       }
     };
-    const used =
-      "execute" in redis
-        ? noticingDials(() => redis.execute(use), Watchdog.limitFirstHandshake)
-        : use(redis);
-    used.catch((cause: Error) => {
+    ("execute" in redis ? borrow(redis, use) : use(redis)).catch((cause: Error) => {
       if (!decided) {
         decided = true;
         resolve({ cause, outcome: RefusedError });
       }
     });
   });
+}
+
+function borrow(pool: Pool, use: (connection: Connection) => Promise<void>): Promise<unknown> {
+  return diallingWith(
+    (fresh, connect) => Watchdog.of(fresh).dialFirst(connect, () => pool.isOpen && !pool.isClosing),
+    () => pool.execute(use),
+  );
 }
 
 async function ask(connection: Connection, words: Key[], timeout: number): Promise<Result> {
@@ -103,31 +107,47 @@ export class Watchdog {
   replies = 0;
   #inHandshake = false;
   #probing = false;
-  #awaitedByPool = false;
+  #onSlowHandshake: (() => void) | undefined;
   #handshakeLimit: NodeJS.Timeout | undefined;
 
   static of(connection: Connection): Watchdog {
     return Watchdog.#all.get(connection) ?? new Watchdog(connection);
   }
 
-  /** No call can time out on a connection that its pool has never lent. Closing it frees its place. */
-  static limitFirstHandshake(connection: Connection): void {
-    Watchdog.of(connection).#awaitedByPool = true;
-  }
-
   private constructor(readonly connection: Connection) {
     for (const event of ["connect", "ready", "end", errorMonitor]) {
       connection.on(event, () => {
         this.#inHandshake = event === "connect";
-        this.#awaitedByPool &&= event !== "ready";
         clearTimeout(this.#handshakeLimit);
-        if (this.#inHandshake && this.#awaitedByPool) {
-          this.#handshakeLimit = setTimeout(() => connection.destroy(), FIRST_HANDSHAKE_MILLIS);
-          this.#handshakeLimit.unref();
+        if (this.#inHandshake && this.#onSlowHandshake) {
+          this.#handshakeLimit = setTimeout(this.#onSlowHandshake, FIRST_HANDSHAKE_MILLIS).unref();
         }
       });
     }
     Watchdog.#all.set(connection, this);
+  }
+
+  /**
+   * No call can time out on a connection that its pool has never lent, so its handshake has a limit.
+   * The pool must not hear of that: it would fail one call, and dial for none of those that wait.
+   */
+  async dialFirst(connect: () => Promise<unknown>, isWanted: () => boolean): Promise<unknown> {
+    for (;;) {
+      let slow = false;
+      this.#onSlowHandshake = () => {
+        slow = true;
+        this.connection.destroy();
+      };
+      try {
+        return await connect();
+      } catch (error) {
+        if (!slow || !isWanted()) {
+          throw error;
+        }
+      } finally {
+        this.#onSlowHandshake = undefined;
+      }
+    }
   }
 
   async redialIfStuck(isWanted: () => boolean): Promise<void> {

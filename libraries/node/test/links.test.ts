@@ -173,6 +173,28 @@ test("a pool gets back the places of new connections whose handshakes are silent
   equal((await witness.get("{mute}")).value, null);
 });
 
+test("patient calls outlast those silent handshakes, also the ones that wait for a place", async (t) => {
+  const relay = new Relay();
+  const limits = { maximum: 3, minimum: 0, acquireTimeout: 60_000 };
+  const pool = createClientPool({ url: await relay.listen() }, limits);
+  await pool.connect();
+  t.after(() => pool.destroy());
+  relay.pass = (data, to, link) => link >= 3 && to.write(data);
+  const client = new Client(pool, PATIENT);
+  await Promise.all(Array.from({ length: 8 }, () => client.get("{patient}")));
+});
+
+test("a pool that is closing waits for no silent handshake twice", async () => {
+  const relay = new Relay();
+  const pool = createClientPool({ url: await relay.listen() }, { minimum: 0 });
+  await pool.connect();
+  relay.pass = ignore;
+  await rejects(new Client(pool, PATIENT).get("{closing}"), ReadError);
+  await pool.close();
+  relay.close();
+  equal(pool.totalClients, 0);
+});
+
 test("a silent handshake is ended too if it began before the first call", async (t) => {
   const relay = new Relay();
   const redis = await createClient({ url: await relay.listen() })
