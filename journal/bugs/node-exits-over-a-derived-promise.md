@@ -45,20 +45,17 @@ An independent test of this fix found that `signal-exit` puts its own copy of `p
 One of its cases also showed that a read which fails after the function has returned was hushed up. That is Node's to report again.
 Jest gives tests a copy of `process`, so there the rejection still fails the test, as it did before.
 
-## Errors that a helper replaces
+## Helpers that outlive the function
 
-A helper that catches the read's error and throws its own still ended the process. The error no longer tells, but the moment does. The view now rejects in a turn of the event loop of its own, so all that happens in that turn follows from the rejection.
-A hook of `node:v8` runs for that turn alone, and notes each older promise that settles in it. Promises that are made in that turn are not noted, so a `catch` that starts something careless is still reported.
-If the run has no result, the noted promises are marked as handled, which also holds under `--unhandled-rejections=strict` and Jest. Otherwise they count like those that have our error. The snapshot ends one turn later, so its caller's promises are never noted.
+A function that returned early, while another helper read on, ended the process too. That read is still refused. But if nobody handles the refusal, or a read that fails after the return, there is now a warning: once for each of the two, in each process.
+Tests: two in `client.test.ts`. An independent test found what is left, and it is marked: a helper that is still cleaning up after an earlier failure when the function returns. That error is Node's to report from then on, since the function may have handed it to its caller.
 
-A function that returned early, while another helper read on, ended the process too. That read is still refused, but if nobody handles the refusal, or a failure that comes after the return, there is now a warning: once for each of the two, in each process.
+## Errors that a helper replaces: tried, and taken back
 
-| Option | Verdict |
-|---|---|
-| Only the turn, without the errors and `process.emit` | It misses slow cleaning up, and cannot tell whether a run that returns has heard of a failure |
-| Note every promise that the function makes, from its start | It would cover a helper that waits and then replaces the error. But the hooks would run for as long as any snapshot is open, which is the cost for which the first attempt was taken back |
+The error no longer tells, so we went by the moment. The view rejected in a turn of the event loop of its own. A hook of `node:v8` ran for that turn alone, and took over each older promise that settled in it.
+The marked test passed, also under `--unhandled-rejections=strict` and Jest, and no hook ran between failures.
 
-Cost: a rerun or a failure takes two more turns. If a helper's `finally` lets unrelated code run in that turn, as by releasing a lock, and that code fails at once with nobody awaiting it, Node does not report it.
+But not all that follows from a rejection is the function's. An independent test had another job wait in a limiter like `p-limit` for the helper's place. That job failed at once, and its unhandled rejection vanished. After a failed step it failed the snapshot instead.
+Hiding an unrelated error is worse than the exit, so we took it back. `client.test.ts` now has that case.
 
-Tests: five in `client.test.ts`, which failed first. The independent test's cases pass on real processes.
-What is left, and marked: a helper that waits for a timer or I/O, and then throws an error that names no cause.
+Telling the two apart means noting each promise that the function makes, from its start. The hooks would then run for as long as any snapshot is open, which is the cost for which the first attempt was taken back.

@@ -1,82 +1,42 @@
-import { promiseHooks } from "node:v8";
 import { ReadError } from "./errors.js";
 
 /** Whose each error is. Null marks one that has left its snapshot, whatever its cause. */
 const errors = new WeakMap<Error, Rejections | null>();
 const promises = new WeakMap<object, Rejections>();
 let interceptor: typeof process.emit | undefined;
-let spreading = false;
 
 /**
  * Takes over from Node the rejections that one run's view causes, while nobody awaits them.
  *
  * A view fails all its open reads at once. The function ends at the first, and never awaits what
- * it has derived from the others. Those promises are out of our reach, so they are known by the
- * turn in which they fail, or else by their error or its cause. Every other rejection keeps Node's
- * rule.
+ * it has derived from the others. Those promises are out of our reach, so they are known by their
+ * error, or its cause. Every other rejection keeps Node's rule.
  */
 export class Rejections {
-  readonly #unheard = new Map<object, unknown>();
-  #used = false;
-  #released = false;
+  readonly #unheard = new Map<object, Error>();
+  readonly #errors: Error[] = [];
 
-  /** `isVoid` says whether the run has no result, so that its failures matter to nobody. */
-  constructor(
-    readonly isVoid: () => boolean,
-    readonly onUnheard?: () => void,
-  ) {}
+  constructor(readonly onUnheard?: () => void) {}
 
-  /** Rejects in a turn of its own. An older promise that settles in that turn does so over this. */
-  raise(error: Error): Promise<never> {
-    this.#used = true;
+  adopt<E extends Error>(error: E): E {
+    Rejections.#intercept();
     errors.set(error, this);
-    return new Promise((_, reject) => {
-      setImmediate(() => {
-        Rejections.#intercept();
-        this.#watchThisTurn();
-        reject(error);
-      });
-    });
-  }
-
-  #watchThisTurn(): void {
-    const younger = new Set<Promise<unknown>>();
-    const struck: Promise<unknown>[] = [];
-    const stop = promiseHooks.createHook({
-      init: (promise) => younger.add(promise),
-      settled: (promise) => younger.has(promise) || struck.push(promise),
-    });
-    const end = (): void => {
-      stop();
-      spreading = false;
-      for (const promise of struck) {
-        if (this.isVoid()) {
-          promise.catch(() => {});
-        } else {
-          promises.set(promise, this);
-        }
-      }
-    };
-    spreading = true;
-    queueMicrotask(() => process.nextTick(end)); // After all microtasks, and before Node reports.
-  }
-
-  /** Keeps what a snapshot's caller does next out of a turn that is being watched. */
-  static async leaveTurn(): Promise<void> {
-    if (spreading) {
-      await new Promise(setImmediate);
-    }
+    this.#errors.push(error);
+    return error;
   }
 
   /** For a run that has returned. Its result may rest on a read whose failure it never heard of. */
   async requireHeard(): Promise<void> {
-    if (this.#used) {
-      await new Promise(setImmediate); // Node reports at the end of a turn.
+    if (this.#errors.length === 0) {
+      return;
     }
+    await new Promise(setImmediate); // Node reports at the end of a turn.
     if (this.#unheard.size > 0) {
       throw Rejections.forCaller(this.#unheard.values().next().value);
     }
-    this.#released = true;
+    for (const error of this.#errors) {
+      errors.delete(error);
+    }
   }
 
   /** What the snapshot itself rejects with. Its caller must handle that like any rejection. */
@@ -107,15 +67,13 @@ export class Rejections {
       const run = promises.get(subject as object);
       return run ? run.#unheard.delete(subject as object) : false;
     }
-    const run =
-      name === "unhandledRejection" && (promises.get(promise as object) ?? ownerOf(subject));
-    if (!run || run.#released) {
-      return false;
+    const run = name === "unhandledRejection" ? ownerOf(subject) : null;
+    if (run) {
+      promises.set(promise as object, run);
+      run.#unheard.set(promise as object, subject as Error);
+      run.onUnheard?.();
     }
-    promises.set(promise as object, run);
-    run.#unheard.set(promise as object, subject);
-    run.onUnheard?.();
-    return true;
+    return run !== null;
   }
 }
 

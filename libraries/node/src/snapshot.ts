@@ -25,7 +25,7 @@ function mayGoUnheard<T>(call: Promise<T>): Promise<T> {
 
 /** One run's view. Calls that are made side by side travel as one step. */
 class Snapshot extends Reader {
-  readonly #rejections = new Rejections(() => this.#isVoid());
+  readonly #rejections = new Rejections();
   #changed = false;
   #ended = false;
   #threw = false;
@@ -59,32 +59,23 @@ class Snapshot extends Reader {
 
   protected async answer(clauses: Clause[]): Promise<Answers> {
     if (this.#ended) {
-      return this.#fail(new Error("a snapshot may be used only until its function has ended"));
+      throw this.#excuse(new Error("a snapshot may be used only until its function has ended"));
     }
     if (this.#waiting.push(clauses) === 1) {
       // The turn lets chains of promises of different lengths all get this far.
       const step = (): Promise<Answers> =>
         new Promise(setImmediate)
           .then(() => this.#step())
-          .catch((error) => this.#fail(error));
+          .catch((error) => Promise.reject(this.#excuse(error)));
       this.#lastStep = this.#lastStep.then(step, step);
     }
     return this.#lastStep as Promise<Answers>;
   }
 
   /** Once the function has returned a result that stands, only a warning can report a failure. */
-  #fail(error: Error): Promise<never> {
-    if (this.#ended && !this.#isVoid()) {
-      return new Rejections(
-        () => false,
-        () => warnOnce(error),
-      ).raise(error);
-    }
-    return this.#rejections.raise(error);
-  }
-
-  #isVoid(): boolean {
-    return this.#changed || this.#threw;
+  #excuse(error: Error): Error {
+    const returned = this.#ended && !this.#changed && !this.#threw;
+    return (returned ? new Rejections(() => warnOnce(error)) : this.#rejections).adopt(error);
   }
 
   async #step(): Promise<Answers> {
@@ -134,7 +125,7 @@ class Snapshot extends Reader {
 export async function readInSteps<T>(send: Send, reader: (view: Reader) => Promise<T>): Promise<T> {
   let view = new Snapshot(send, "0", new Map());
   for (;;) {
-    const standing = await view.run(reader).finally(Rejections.leaveTurn);
+    const standing = await view.run(reader);
     if (standing) {
       return standing.result;
     }
