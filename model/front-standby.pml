@@ -68,7 +68,7 @@ end:
 }
 
 active proctype owner() {
-  bool free, entry_survives;
+  bool free, flushes, entry_survives;
   byte written, reached, got;
 end:
   do
@@ -78,8 +78,15 @@ end:
 #else
      free = !intent; written = WRITTEN;
 #endif
-     reached = REACHED;
+     atomic {
+       if :: flushes = true :: skip /* The database is read-only. */ fi;
+       reached = REACHED;
+#ifdef ALONE
+       reached = (flushes && reached < written -> written : reached)
+#endif
+     }
      got = value;
+     atomic { flushed = (flushes && flushed < written -> written : flushed); flushes = false } /* The fill commits. */
      atomic {
        if
        :: free && filling ->

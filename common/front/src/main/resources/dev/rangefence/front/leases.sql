@@ -90,14 +90,27 @@ begin
     when place % current_setting('wal_block_size')::int = 24 then 24 else 0 end;
 end $$;
 
+-- Has this transaction's commit flush the log, and says whether it will. It cannot in a read-only database.
+create function flush_at_commit() returns boolean language plpgsql as $$
+begin
+  set local rangefence_front.flushes = 1;
+  set local synchronous_commit = local;
+  perform setval('flusher', 1);
+  return true;
+exception when others then
+  return false;
+end $$;
+
 -- For each key, the generation in which a value may be kept that a LATER statement reads, or 0.
 -- The commits that made such a value are in the log before the position "written". Any writer may turn
 -- synchronous_commit off after the last of our code has run, so the primary's own disk counts as a standby.
+-- The result holds once the caller's transaction has committed.
 create function probe(keys text[], out keepable bigint[], out written bigint, out replicated bigint)
 language plpgsql set search_path from current as $$
 declare
   generation bigint;
   secret bigint;
+  flushed bigint;
 begin
   keepable := array_fill(0, array[cardinality(keys)]);
   begin
@@ -110,6 +123,10 @@ begin
     raise sqlstate 'RF999';
   exception when sqlstate 'RF999' or lock_not_available then
     written := inserted();
-    replicated := least(coalesce(replicated(), 0), pg_current_wal_flush_lsn() - '0/0');
+    flushed := pg_current_wal_flush_lsn() - '0/0';
+    if flushed < written and 0 <> any (keepable) then
+      if flush_at_commit() then flushed := written; end if;
+    end if;
+    replicated := least(coalesce(replicated(), 0), flushed);
   end;
 end $$;

@@ -149,7 +149,7 @@ declare
   changed text;
 begin
   if pg_is_in_recovery() or current_setting('transaction_isolation') <> 'read committed'
-      or pg_current_xact_id_if_assigned() is not null then
+      or pg_current_xact_id_if_assigned() is not null and tally('flushes') = 0 then
     raise invalid_parameter_value using message = 'a read needs the primary, and a fresh transaction at read committed';
   end if;
   -- The locks go before any row is sent, since a server that is paused takes none.

@@ -103,15 +103,6 @@ begin
 exception when lock_not_available then null; -- The relay tries again.
 end $$;
 
--- Values wait for the disk (F5), and a quiet database may leave the end of its log unflushed for 15 s.
-create function flush_log() returns void language plpgsql as $$
-begin
-  if inserted() > pg_current_wal_flush_lsn() - '0/0' then
-    set local synchronous_commit = local;
-    perform setval('flusher', 1);
-  end if;
-end $$;
-
 -- Opens a generation if this cluster has none, unless drops do not work: each commit would then wait
 -- for it to close.
 create function tend(cluster bigint, why_not text) returns void language plpgsql set search_path from current as $$
@@ -120,7 +111,7 @@ begin
   if why_not is null then perform setval('heartbeat', extract(epoch from clock_timestamp())::bigint); end if;
   if secret() is null then perform draw_secret(); end if;
   update relay set trouble = why_not where trouble is distinct from why_not;
-  if is_open_for(cluster) then perform flush_log(); return; end if;
+  if is_open_for(cluster) then return; end if;
   perform close_generation(spare_open => false);
   if why_not is null and secret() is not null and guard_problem() is null then
     perform open_generation(cluster);

@@ -1,25 +1,26 @@
 -- Lets one role front its tables with Rangefence. Run it as a superuser, in the tables' database.
 -- Run again, it makes all of Rangefence's objects anew, and keeps the fronted names.
 do $setup$
+-- Each type and function here has its schema, since the database's owner may have chosen the search path.
 declare
-  fronting constant text := %s;
-  admin constant text := current_setting('role');
-  usual_path constant text := pg_catalog.current_setting('search_path');
-  under_usual_path constant text :=
+  fronting constant pg_catalog.text := %s;
+  admin constant pg_catalog.text := pg_catalog.current_setting('role');
+  usual_path constant pg_catalog.text := pg_catalog.current_setting('search_path');
+  under_usual_path constant pg_catalog.text :=
     'select set_config(''search_path'', %%L, true); %%s; set local search_path = pg_catalog, pg_temp';
-  pathless text[];
-  step text;
-  former name;
-  guardian name;
-  definitions json[] := '{}';
-  tables text;
+  pathless pg_catalog.text[];
+  step pg_catalog.text;
+  former pg_catalog.name;
+  guardian pg_catalog.name;
+  definitions pg_catalog.json[] := '{}';
+  tables pg_catalog.text;
   changes_hands boolean;
-  dumpers text;
-  were_armed oid[];
-  spares json[];
-  spare record;
-  keeper name;
-  event text;
+  dumpers pg_catalog.text;
+  were_armed pg_catalog.oid[];
+  spares pg_catalog.json[];
+  spare pg_catalog.record;
+  keeper pg_catalog.name;
+  event pg_catalog.text;
   found_format int;
   has_old_table boolean;
 begin

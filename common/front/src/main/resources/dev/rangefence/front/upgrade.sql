@@ -3,10 +3,10 @@
 set local search_path = pg_catalog, pg_temp;
 set local exit_on_error = off;
 declare
-  old_trigger oid := (select evtfoid from pg_event_trigger where evtname = 'rangefence_after_ddl');
-  body text := (select prosrc from pg_proc where oid = old_trigger);
-  in_a_transaction text;
-  here text;
+  old_trigger pg_catalog.oid := (select evtfoid from pg_event_trigger where evtname = 'rangefence_after_ddl');
+  body pg_catalog.text := (select prosrc from pg_proc where oid = old_trigger);
+  in_a_transaction pg_catalog.text;
+  here pg_catalog.text;
 begin
   -- The change fires the event triggers, so no lesser role may have written what they run.
   if strpos(body, 'opened_on') > 0 and strpos(body, 'lock table') = 0

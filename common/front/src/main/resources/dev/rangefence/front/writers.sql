@@ -119,7 +119,7 @@ declare
   has_all boolean;
   done text;
 begin
-  -- The new values could otherwise not be kept until a later flush (F5).
+  -- The next fill would otherwise have to flush it (F5).
   if current_setting('synchronous_commit') = 'off' then set local synchronous_commit = local; end if;
   if list = '' then
     lock table all_keys in row exclusive mode;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.store.FrontedStore.Filled;
 import java.io.IOException;
-import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,11 +13,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease outlives its database by up to 2 s, so nothing may be kept that a successor lacks. */
 final class LostCommitsTest extends Stage {
-  /** As a server judges a second fill, once the relay has had the primary flush its log. */
-  private boolean isReplicated(String key) throws SQLException {
-    Filled first = fill(key);
-    reopen();
-    return fill(key).replicated() >= first.written();
+  private boolean isReplicated(String key) {
+    Filled filled = fill(key);
+    return filled.replicated() >= filled.written();
   }
 
   @Test
@@ -33,7 +30,6 @@ final class LostCommitsTest extends Stage {
         write(owner, "update grants set privilege = 'admin'");
         assertThat(isReplicated("acl/1")).isFalse();
         written = fill("acl/1").written();
-        reopen();
       } finally {
         signal("-CONT", sender);
       }
@@ -94,6 +90,8 @@ final class LostCommitsTest extends Stage {
     owner.run("begin; " + change);
     String changed = owner.text("select pg_current_wal_insert_lsn() - '0/0'").orElseThrow();
     write(owner, "commit");
+    assertThat(owner.text("select pg_current_wal_flush_lsn() - '0/0' > ?::bigint", changed))
+        .contains("t");
     reopen();
     assertThat(fill("acl/1").written()).isGreaterThan(Long.parseLong(changed));
     assertThat(owner.text("show synchronous_commit")).contains("off");

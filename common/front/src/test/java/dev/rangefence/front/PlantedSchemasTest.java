@@ -91,6 +91,24 @@ final class PlantedSchemasTest extends Stage {
   }
 
   @Test
+  void norDoesSetupTakeItsTypesAndFunctionsForBuiltInOnes() throws Exception {
+    owner.run(
+        """
+        create table ran_as(role name);
+        create function note() returns boolean language sql as '%s; select true';
+        create function public.current_setting(text) returns text language sql
+          as 'select public.note(); select pg_catalog.current_setting($1)';
+        alter database %s set search_path = public, pg_catalog
+        """
+            .formatted(NOTE_THE_ROLE, databaseName));
+    for (String type : List.of("text", "name", "oid", "json")) {
+      owner.run("create domain public.%1$s as pg_catalog.%1$s check (note())".formatted(type));
+    }
+    login("rangefence").run(Schemas.guardFor("owner"));
+    assertThat(superuser.text("select role from ran_as")).isEmpty();
+  }
+
+  @Test
   void setupThenFrontsTheSameNames() throws Exception {
     restoreOver("create schema rangefence_guard", "--no-owner");
     assertThatThrownBy(this::setUp).hasMessageContaining("belongs to a lesser role");

@@ -2,6 +2,7 @@ package dev.rangefence.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.core.Key;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.store.FrontedStore.Filled;
 import java.sql.SQLException;
@@ -99,12 +100,22 @@ final class RestrictedWritersTest extends Stage {
   }
 
   @Test
-  void theRelayFlushesTheLogOfAQuietDatabase() throws Exception {
+  void aFirstFillMayBeKeptBesideOtherWrites() throws Exception {
     slowDownTheLog();
     owner.run("begin; create table other()");
-    long written = fill("acl/1").written();
-    reopen();
-    assertThat(fill("acl/1").replicated()).isGreaterThanOrEqualTo(written);
+    Filled first = fill("acl/1");
+    assertThat(first.generation()).isNotZero();
+    assertThat(first.replicated()).isBetween(first.written(), position("flush"));
+  }
+
+  @Test
+  void aFillThatCannotFlushTheLogStillReads() throws Exception {
+    slowDownTheLog();
+    superuser.run("alter database " + databaseName + " set default_transaction_read_only = on");
+    owner.run("begin; create table other()");
+    Filled filled = keep(new FrontedDatabase(url("owner"), false)).fill(Key.of("sql/acl/1")).join();
+    assertThat(filled.value().toUtf8()).contains("alice");
+    assertThat(filled.replicated()).isLessThanOrEqualTo(position("flush"));
   }
 
   private static void slowDownTheLog() {
