@@ -56,7 +56,9 @@ If all nodes restarted too, and the trial host was named first, they turned to i
 
 **Cause.** Only a write makes a trial host lack something. In an idle cluster it stayed fit to succeed the primary for ever.
 
-**Fix.** The leader asks every named host each 2 s (`Trials`). If one is a primary on a later timeline that lacks nothing, the primary in use makes a counted commit that changes no key.
+**Fix.** The leader asks every named host each 2 s (`Trials`). If one is another primary on a copy of the same files, and lacks nothing, the primary in use makes a counted commit that changes no key.
+We first asked for a later timeline, and an independent test got past that with a copy that was started without a promotion (`norForACopyThatWasStartedOnTheSameTimeline`).
+A loaded dump is left alone, since that is how a cluster moves to another host.
 An uncounted commit goes first, so a primary whose synchronous standby was promoted hangs before it has counted anything.
 
 | Option | Verdict |

@@ -9,16 +9,19 @@ import java.util.List;
 /**
  * How a primary stands with its standbys.
  *
+ * @param origin the same for each copy of its files, and not for a dump
  * @param position how far it has flushed its log
  * @param awaited how many standbys a commit waits for
  * @param onlookers the senders to those connected ones whose names may confirm no commit
  */
-record Standing(long timeline, long position, int awaited, int connected, List<Long> onlookers) {
+record Standing(
+    long origin, long timeline, long position, int awaited, int connected, List<Long> onlookers) {
   private static final String QUERY =
       """
       select pg_current_wal_flush_lsn() - '0/0', rangefence.awaited_standbys(), count(*),
         coalesce(array_agg(pid::bigint)
-          filter (where strpos(names, '*') + strpos(names, lower(application_name)) = 0), '{}')
+          filter (where strpos(names, '*') + strpos(names, lower(application_name)) = 0), '{}'),
+        rangefence.origin()
       from pg_stat_replication, lower(current_setting('synchronous_standby_names')) names
       where application_name <> 'pg_basebackup'
       """;
@@ -29,6 +32,7 @@ record Standing(long timeline, long position, int awaited, int connected, List<L
         ResultSet row = query.executeQuery()) {
       row.next();
       return new Standing(
+          row.getLong(5),
           timeline,
           row.getLong(1),
           row.getInt(2),

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Finds a named host that was promoted while the admitted primary runs on. As long as nobody writes
+ * Finds a named host that was promoted, or started on a copy of the files, while the admitted primary runs on. As long as nobody writes
  * it lacks nothing, so it would pass for a successor at that primary's next restart. On the
  * inspector's thread, which waits for no host.
  */
@@ -59,19 +59,21 @@ final class Trials {
       if (last.isDone()) {
         sightings.set(
             host,
-            last.thenApplyAsync(n -> isRival(host, inUse, mark, id) ? n + 1 : 0, threads)
+            last.thenApplyAsync(n -> isRival(host, instance, inUse, mark, id) ? n + 1 : 0, threads)
                 .exceptionally(_ -> 0));
       }
     }
     return due;
   }
 
-  private boolean isRival(int host, Standing inUse, CommitMark mark, ClusterId id) {
+  /** A dump is none: it is loaded on a named host to move there, which may take any time. */
+  private boolean isRival(int host, long instance, Standing inUse, CommitMark mark, ClusterId id) {
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
-      return History.timeline(connection) > inUse.timeline()
+      return Standing.of(connection).origin() == inUse.origin()
           && History.lookOnce(connection, id) instanceof Sighting.Instance found
-          && found.objection(mark) == null;
+          && found.id() != instance
+          && History.compare(connection, found, mark).inLifeOf(mark).objection(mark) == null;
     } catch (SQLException downOrAStandby) {
       return false;
     }

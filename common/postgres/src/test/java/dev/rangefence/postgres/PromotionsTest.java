@@ -286,6 +286,20 @@ class PromotionsTest {
     another = follow("another");
     long inUse = awaitsAStandby ? awaitTheStandby() : node.instance().id();
     promoteOnceCaughtUp();
+
+    assertThatTheTrialFallsBehind(inUse);
+  }
+
+  @Test
+  void norForACopyThatWasStartedOnTheSameTimeline() throws IOException {
+    standby.close();
+    primary.backUpTo(folder.resolve("copy"), false);
+    standby = LocalPostgres.start(folder.resolve("copy"), standby.port(), List.of());
+
+    assertThatTheTrialFallsBehind(node.instance().id());
+  }
+
+  private void assertThatTheTrialFallsBehind(long inUse) {
     Instance onTrial;
     try (Node other = new Node(standby.url())) {
       onTrial = other.instance();
