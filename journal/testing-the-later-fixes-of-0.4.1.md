@@ -46,17 +46,24 @@ The output of most runs was cut off above the query p99. In the last run 2% of t
 ## A review of the changed tests
 
 It found five that had become less strict. Four are restored: the seeds of `SteadyStateTest`, its search for a planted bug, a marked test of `RestrictedWritersTest`, and the epoch in a refused listing.
-The fifth stays. The simulation's links still admit a peer of 0.3, so no test has `create` meet the real refusal.
+The fifth was [mended later](bugs/create-shuts-out-an-older-node.md): the simulation's links had admitted a peer of 0.3.
+
+## Leads on storage that were followed
+
+| Lead | Result |
+|---|---|
+| A paused cache server did not stop a recovered cluster | [Real, and fixed](bugs/a-recoverys-fence-hides-a-lost-write.md) |
+| A trial host is taken if the primary restarts | [Real, and fixed but for the first seconds](bugs/a-trial-promotion-takes-the-cluster.md) |
+| A stand-in takes the place of a real end | [Real in the simulation, and fixed](bugs/a-group-without-an-end.md) |
+| A given-up database with higher tokens did not halt the controllers | No harm found. By our reading `Command.Refresh` goes past a token that a cache server remembers, after a look at the database in use, so that no version repeats. The given-up database is kept out by its admissions instead, and on real processes it was refused |
+| `disown` alone did not resume a cluster | Not reproduced in two tries, since the false stop no longer came. By our reading that stop ended the recovery before it had begun to rebuild, so `recover` had to run again, as `/health` then says |
+| Nobody had seen `KeylessGroups` fire | It did on real processes. The snapshot was taken as the plan got a new group, and that group's new node returned with no other replica |
+| The tests of 89379f46 and 69290ef3 might pass without their fixes | They fail: `whatAnOperatorHasDisownedStopsNoLaterRecovery`, and two tests of `CompressedLinksTest` |
 
 ## Leads that nobody tried
 
-- A paused cache server returned after `recover --without-missing` onto a host that lacked its write, and the cluster did not stop. The flag may count as consent.
-- A database that had been given up had higher tokens than the controllers, and did not halt them. `Command.Refresh` may adopt such a token.
-- A host that was promoted for a trial is probably taken if the primary and the controllers both restart.
 - Always comparing with `inserted()` in `probe()` may close the late `synchronous_commit = off`.
-- `EndExchange.areGathered` is true while no group has a leader, so a stand-in might take the place of a real end.
 - With storage 250 ms away, a flood committed 630 writes in 20 s after a5a79e3d, and 1,102 on 298e35fa. That was one run each, under unequal load.
-- After one false stop, `disown` alone did not resume the cluster, and `recover` had to run again.
 - A drain of 1,387 tablets had not ended after 100 s. A new cluster at a removed controller's address once could not be created.
 - `TRUNCATE` of a detached partition that another role owns holds up fronted commits for 2.3 s.
 - A sole controller's early 200 did not recur in three restarts.

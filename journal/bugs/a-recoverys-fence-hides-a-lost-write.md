@@ -15,3 +15,14 @@ The tests of H10 had missed it, since their database counted no install.
 **Tests.** `HistoryTest.alsoIfTheFenceOfARecoveryWouldTakeThem`, and `BUG_FENCE_BEFORE_ADMISSION` in `model/testimony.pml`.
 
 **Cost.** One more commit in a recovery. If that recovery has to begin again while a former primary runs on, the two hosts differ in their admissions, and it waits until one is stopped.
+
+## The first fix brought two bugs
+
+An independent test found both, with a database that was read-only, and so took the admission but not the fence.
+
+- The next try could draw a lower fence. Every later admission then rose by just one, passed for the one before it, and hid a rollback from a returning server.
+- If the operator gave up and started the real controllers, they took the new admission for another history, and refused every request.
+
+The admission's token was nowhere on record. The recovery now first raises the database's highest token, in a commit that a read-only database refuses.
+
+**Tests.** `PromotionsTest.aRecoveryThatEndsAfterItsAdmissionLeavesTokensThatTheNextOneGoesPast` and `andOneThatCouldNotFenceAReadOnlyDatabaseLeavesNothing`. The simulation's databases do not raise that token.

@@ -43,6 +43,16 @@ final class History {
       commit
       """;
 
+  /** It fails where transactions are read-only by default, as the fence after it would. */
+  private static final String RAISE_HIGHEST_TOKEN =
+      """
+      begin isolation level read committed;
+      select rangefence.unlock(); set local synchronous_commit = local;
+      update rangefence.meta set highest_token = greatest(highest_token, ?)
+        where rangefence.require(?, '{}');
+      commit
+      """;
+
   /** A schema, table, column or function is missing. */
   private static final Set<String> MISSING = Set.of("3F000", "42P01", "42703", "42883");
 
@@ -152,6 +162,16 @@ final class History {
       call.setLong(1, instance);
       call.setLong(2, fresh.value());
       return admitted(call, life);
+    }
+  }
+
+  /** The commit is in no counted slot, and reaches a standby with the next that is. */
+  static void raiseHighestToken(Connection connection, long instance, Token token)
+      throws SQLException {
+    try (PreparedStatement update = connection.prepareStatement(RAISE_HIGHEST_TOKEN)) {
+      update.setLong(1, token.value());
+      update.setLong(2, instance);
+      update.execute();
     }
   }
 

@@ -213,6 +213,16 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
+  public CompletableFuture<Sighting> admitBefore(long instance, long life, Token fence) {
+    return afterProofOfWait(
+        instance,
+        connection -> {
+          History.raiseHighestToken(connection, instance, new Token(fence.value() - 1));
+          return History.admit(connection, instance, life, fence);
+        });
+  }
+
+  @Override
   public CompletableFuture<Sighting> beginLife(long instance, long life, Token floor) {
     return afterProofOfWait(
         instance, connection -> History.beginLife(connection, instance, life, floor));

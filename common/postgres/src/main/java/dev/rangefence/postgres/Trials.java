@@ -14,9 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Finds a named host that was promoted, or started on a copy of the files, while the admitted primary runs on. As long as nobody writes
- * it lacks nothing, so it would pass for a successor at that primary's next restart. On the
- * inspector's thread, which waits for no host.
+ * Finds a named host that was promoted, or started on a copy of the files, while the admitted
+ * primary runs on. As long as nobody writes it lacks nothing, so it would pass for a successor at
+ * that primary's next restart. On the inspector's thread, which waits for no host.
  */
 final class Trials {
   /** The leader reviews twice a second. */

@@ -656,6 +656,29 @@ class PromotionsTest {
     }
   }
 
+  @Test
+  void aRecoveryThatEndsAfterItsAdmissionLeavesTokensThatTheNextOneGoesPast() {
+    long instance = node.instance().id();
+
+    node.await(s -> s.admitBefore(instance, 0, new Token(90)));
+
+    assertThat(node.instance().mark().lastAdmission()).isEqualTo(90);
+    assertThat(node.<Token>await(RestorableStore::highestToken)).isEqualTo(new Token(89));
+  }
+
+  @Test
+  void andOneThatCouldNotFenceAReadOnlyDatabaseLeavesNothing() {
+    Instance before = node.instance();
+    primary.sql("alter database postgres set default_transaction_read_only = on");
+
+    try (Node leader = new Node(both())) {
+      assertThat(leader.<Sighting>await(s -> s.admitBefore(before.id(), 0, new Token(90))))
+          .isInstanceOf(Sighting.Unreachable.class);
+    }
+
+    assertThat(node.instance()).isEqualTo(before);
+  }
+
   private void forgetAdmissions() {
     primary.sql("set rangefence.guarded = yes; delete from rangefence.slots where slot = -1");
   }

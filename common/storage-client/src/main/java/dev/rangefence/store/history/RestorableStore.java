@@ -56,6 +56,14 @@ public interface RestorableStore extends Store {
   CompletableFuture<Sighting> admit(long instance, long life, Token fresh);
 
   /**
+   * Like {@link #admit}, for a recovery, whose token is in no controller's log yet (H9). A store
+   * whose recoveries can fail between this and the fence must first raise its highest token.
+   */
+  default CompletableFuture<Sighting> admitBefore(long instance, long life, Token fence) {
+    return admit(instance, life, fence);
+  }
+
+  /**
    * Whether {@code instance} was a standby that every commit waited for (H6). It fails with {@link
    * dev.rangefence.store.StoreUnavailable} if the instance does not answer.
    */

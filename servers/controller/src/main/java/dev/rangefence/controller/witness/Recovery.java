@@ -93,7 +93,7 @@ final class Recovery implements GuardInstaller.Listener {
    */
   private CompletableFuture<Sighting> endAdmission(RestorableStore database, Instance found) {
     return database
-        .admit(found.id(), found.mark().life(), fence)
+        .admitBefore(found.id(), found.mark().life(), fence)
         .thenApplyAsync(seen -> seen, leaderTerm::soon);
   }
 
