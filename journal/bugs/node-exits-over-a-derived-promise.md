@@ -45,10 +45,11 @@ An independent test of this fix found that `signal-exit` puts its own copy of `p
 One of its cases also showed that a read which fails after the function has returned was hushed up. That is Node's to report again.
 Jest gives tests a copy of `process`, so there the rejection still fails the test, as it did before.
 
-## Helpers that outlive the function
+## Helpers that outlive the function: tried, and taken back
 
-A function that returned early, while another helper read on, ended the process too. That read is still refused. But if nobody handles the refusal, or a read that fails after the return, there is now a warning: once for each of the two, in each process.
-Tests: two in `client.test.ts`. An independent test found what is left, and it is marked: a helper that is still cleaning up after an earlier failure when the function returns. That error is Node's to report from then on, since the function may have handed it to its caller.
+A function that returns early, while another helper reads on, ends the process too. We kept back the errors of such late reads, and printed a warning.
+An independent test then had a function return its helpers' promises by mistake. The caller awaited one, failed with that error, skipped the rest of its work, and exited with status 0. The error does not tell the caller's promise from a stray helper's, so we took this back.
+It also found that a helper ends the process if it is still cleaning up after an earlier failure when the function returns. `client.test.ts` has both exits, marked, and the caller's case.
 
 ## Errors that a helper replaces: tried, and taken back
 

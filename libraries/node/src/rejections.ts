@@ -16,8 +16,6 @@ export class Rejections {
   readonly #unheard = new Map<object, Error>();
   readonly #errors: Error[] = [];
 
-  constructor(readonly onUnheard?: () => void) {}
-
   adopt<E extends Error>(error: E): E {
     Rejections.#intercept();
     errors.set(error, this);
@@ -71,7 +69,6 @@ export class Rejections {
     if (run) {
       promises.set(promise as object, run);
       run.#unheard.set(promise as object, subject as Error);
-      run.onUnheard?.();
     }
     return run !== null;
   }

@@ -7,16 +7,6 @@ type Send = (words: Key[]) => Promise<unknown>;
 
 export const CLAUSES_IN_A_COMMAND = 1024;
 
-const warned = new Set<string>();
-
-/** A function that returns early may leave helpers behind in every call. */
-function warnOnce(error: Error): void {
-  if (!warned.has(error.name)) {
-    warned.add(error.name);
-    process.emitWarning(`a helper outlived its Rangefence snapshot, and got ${error}`);
-  }
-}
-
 /** A rerun rejects calls that the function has not awaited yet. Node would exit on those. */
 function mayGoUnheard<T>(call: Promise<T>): Promise<T> {
   call.catch(() => {});
@@ -72,10 +62,10 @@ class Snapshot extends Reader {
     return this.#lastStep as Promise<Answers>;
   }
 
-  /** Once the function has returned a result that stands, only a warning can report a failure. */
+  /** Once the function has returned a result that stands, only Node can report a failure. */
   #excuse(error: Error): Error {
     const returned = this.#ended && !this.#changed && !this.#threw;
-    return (returned ? new Rejections(() => warnOnce(error)) : this.#rejections).adopt(error);
+    return returned ? error : this.#rejections.adopt(error);
   }
 
   async #step(): Promise<Answers> {

@@ -196,16 +196,13 @@ test("nor over a helper whose error names no cause", {
   });
 });
 
-test("helpers that read on after the function has returned get a warning, and no exit", () => {
+test("nor over helpers that read on after the function has returned", {
+  todo: "their rejections look like those of a caller that awaits them",
+}, () => {
   const input = `
     import { Client } from "rangefence";
     import { createClient } from "redis";
     const redis = await createClient({ url: process.env.GATEWAY_URL }).connect();
-    process.on("warning", (warning) => {
-      console.log(warning.message);
-      redis.destroy();
-    });
-    process.on("beforeExit", () => console.log("alive"));
     const walk = async (view, depth) => {
       await view.get("{early}" + depth);
       for (const call of depth > 0 ? [walk(view, depth - 1), walk(view, depth - 1)] : []) await call;
@@ -213,8 +210,10 @@ test("helpers that read on after the function has returned get a warning, and no
     };
     console.log(await new Client(redis).snapshot(async (view) => {
       for (const call of [walk(view, 0), walk(view, 5)]) if (await call) return "allowed";
-    }));`;
-  match(runInAProcess(input), /^allowed\n[^\n]+function has ended\nalive\n$/);
+    }));
+    for (let step = 0; step < 10; step++) await redis.ping();
+    await redis.close();`;
+  equal(runInAProcess(input), "allowed\n");
 });
 
 test("a rejection of the function's own still ends the process, also in a rerun", () => {
@@ -308,17 +307,19 @@ test("a read that fails after its function has returned is not hushed up", () =>
   throws(() => failInAProcess(hasty), /ReadError/);
 });
 
-test("but it does not end the process", () => {
-  const hasty = async (failing: Client) => {
+test("nor is the failure of a caller that awaits such a read", () => {
+  const caller = async (failing: Client) => {
+    const main = async () => {
+      const [read] = await failing.snapshot(async (view) => [view.get("a").then(String)]);
+      await read;
+    };
     process.removeAllListeners("warning");
-    const warning = new Promise((resolve) => process.on("warning", resolve));
-    await failing.snapshot(async (view) => void view.get("ban").then(String));
-    return warning;
+    void main();
   };
-  match(failInAProcess(hasty), /outlived .* ReadError/);
+  throws(() => failInAProcess(caller), /ReadError/);
 });
 
-test("nor does one that a helper is still cleaning up after", {
+test("a failed read ends no process while a helper is still cleaning up after it", {
   todo: "the function may have handed that error to its caller",
 }, () => {
   const slow = (failing: Client) =>
