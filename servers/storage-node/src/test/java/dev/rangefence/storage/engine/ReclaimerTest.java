@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
@@ -38,6 +39,17 @@ final class ReclaimerTest {
   @CsvSource({"1, 2", "0, 32"})
   void deletesFreeRoomThoughTheTablesThatStayDoNotFit(int first, int stride)
       throws RocksDBException {
+    deletesFreeRoom(first, stride, RESERVE_BYTES - 1);
+  }
+
+  /** The memtables of all groups are flushed into the reserve. */
+  @Test
+  @ExpectedToFail("no step of the compaction fits in a quarter of the reserve")
+  void alsoIfFlushesHaveTakenMostOfTheReserve() throws RocksDBException {
+    deletesFreeRoom(1, 2, RESERVE_BYTES / 4);
+  }
+
+  private void deletesFreeRoom(int first, int stride, long roomBytes) throws RocksDBException {
     try (Options options =
             new Options()
                 .setCreateIfMissing(true)
@@ -55,7 +67,7 @@ final class ReclaimerTest {
         db.delete(key(i));
         deletedBytes += value(i).length;
       }
-      capacityBytes = RESERVE_BYTES - 1 - freeBytes();
+      capacityBytes = roomBytes - freeBytes();
       // As for a disk on which a little more room is still too little.
       DiskSpace disk = new DiskSpace(this::freeBytes, Long.MAX_VALUE);
       Reclaimer reclaimer = new Reclaimer(db, disk);
