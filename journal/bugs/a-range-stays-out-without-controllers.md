@@ -52,7 +52,9 @@ Letting the target offer that half alone looks simple, but the halves share one 
 The half would need a token of its own at the split, and the old owner a fallback for a part of what it released. Both change M6 and M7, and neither was built.
 Another way was drafted, but never run: the target sets aside a block of the token's versions, and offers the half with that block. It needs a new message, and covers neither several such parts nor a target that first hears of the halves.
 
-`FallbackTest` has a story for the versions and one for the split move, which are expected to fail.
+**A server that fails too.** Its ranges need a new owner, and so a token above every earlier one. A restarted server does not know which versions it has used under the old token, nor whether its former self still runs. So this too needs somebody else to issue tokens.
+
+`FallbackTest` has a story for each of the versions, the split move and the server that fails, which are expected to fail. We looked at all three again, and found no fix that leaves the safety arguments as they are.
 
 ## More than 32 servers
 

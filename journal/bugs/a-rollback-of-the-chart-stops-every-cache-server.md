@@ -16,7 +16,8 @@ The script now scales nothing. It deletes the former set or Deployment at once, 
 
 The same test found that Helm 3's rollback took `OnDelete` off the sets with disks, so a second node could go. The chart now leaves that field alone where the script has set it.
 
-One case stays. Before the script has begun, Helm 3 refuses the first rollback, since the kept sets are not in its manifest. No pod stops, and the second try works. CI has only Helm 4, so it has no test.
+One case stays. Before the script has begun, Helm 3 refuses the first rollback, since the kept sets are not in its manifest. No pod stops, and the second try works. A fix would keep those sets in the manifest of the first upgrade, where Helm would make them anew after the script has retired them. We did not try it.
+CI has only Helm 4, so `test_helm_3_could_roll_back_before_the_roll` checks what Helm 3 needs of the two manifests, and is expected to fail. It names `shop-cache`, as Helm 3 itself does.
 
 ## What we did not do
 

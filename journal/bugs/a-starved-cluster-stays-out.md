@@ -40,3 +40,19 @@ What remains is a storage group whose own round to a quorum takes over half a se
 
 `SaturationStoriesTest` has the three questions.
 `TakeoverTest.hitsGoOnWithNoControllerWhileStorageTakesMostOfASecond` is marked as expected to fail. It shows the lapse, but not the loop, since the simulation has no CPU.
+
+`StarvedClusterTest` gives each message a price in CPU time. Its figures are of one seed, and each marked test has a milder one that passes.
+
+| What was seen on real processes | In the simulation |
+|---|---|
+| Keys out for 84 s | At 20 ms for a message, ten calls a second nearly all fail for as long as that lasts. They pass again within 30 s of its end |
+| 33 s after a single fault | At 10 ms the same load is carried, until a storage node dies. It then gets worse for a minute |
+| A restart failed reads | Slow storage fails no read while the controllers renew the leases. It fails 18% of 20 s of reads if they restart just then |
+| Reads ended past their timeout | A client that takes 20 ms for a message ends a read 2 s late |
+| Most queries failed after a third of the servers died | So they do if a fill costs forty hits |
+| A cold start, or a turn to cold keys | Three quarters of the first six seconds' queries fail at a cold start, and some at a sharp turn |
+
+These show ways to miss the limits, and do not prove that the real runs went those ways. The simulation's Raft costs no CPU.
+
+We counted the messages of the first two. Late answers bring pings, and questions about who leads a group, and those then are over a third of all that the cache servers handle. A search already keeps only one question open for each path.
+Asking less often while answers are late might end the loop, but would slow every storage fail-over. We tried no fix.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogQueueTest {
   private static final String ACT =
@@ -96,6 +97,21 @@ class LogQueueTest {
     assertThat(readAll(queue)).hasSize(acts).containsOnly(ACT);
     assertThat(queue.hasRoomForActs()).isTrue();
     assertThat(queue.problem()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "denials cannot be refused, and memory has an end",
+      withExceptions = AssertionError.class)
+  void everyDenialIsKept() {
+    LogQueue queue = new LogQueue(new PrintStream(pipe, true, UTF_8));
+    PrintStream log = queue.lines();
+    int denials = 2 * LogQueue.MAX_BYTES / DENIAL.length();
+    for (int i = 0; i < denials; i++) {
+      log.println(DENIAL);
+    }
+
+    assertThat(readAll(queue).stream().filter(DENIAL::equals).count()).isEqualTo(denials);
   }
 
   private List<String> readAll(LogQueue queue) {
