@@ -27,6 +27,8 @@ Acts and denials now have 4 MiB each, told apart by how the line's message begin
 | Refuse acts as soon as any line waits or is dropped | A stopped collector would keep the operator from `drain` and `recover` |
 | A file in the data folder | A new format, which a full disk or a lost folder defeats |
 
+An independent test found that a former leader whose room was full refused acts too, so commands never learnt of the new leader. Only a controller that would do the act now refuses it.
+
 What stays: denials beyond their room are dropped and counted, since they cannot be refused and have no bound. Lines that wait are lost if the node ends before its reader is back.
 
 Tests: `LogQueueTest`, `AdminAccessTest` and `BackupStoriesTest`.

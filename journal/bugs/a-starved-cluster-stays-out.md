@@ -46,8 +46,8 @@ What remains is a storage group whose own round to a quorum takes over half a se
 | What was seen on real processes | In the simulation |
 |---|---|
 | Keys out for 84 s | At 20 ms for a message, ten calls a second nearly all fail for as long as that lasts. They pass again within 30 s of its end |
-| 33 s after a single fault | At 10 ms the same load is carried, until a storage node dies. It then gets worse for a minute |
-| A restart failed reads | Slow storage fails no read while the controllers renew the leases. It fails 18% of 20 s of reads if they restart just then |
+| 33 s after a single fault | At 10 ms the same load is carried, until a storage node dies. In four seeds of five, most calls then still fail 30 s later |
+| A restart failed reads | Slow storage fails no read while the controllers renew the leases. It fails a third of 20 s of reads if they restart just then |
 | Reads ended past their timeout | A client that takes 20 ms for a message ends a read 2 s late |
 | Most queries failed after a third of the servers died | So they do if a fill costs forty hits |
 | A cold start, or a turn to cold keys | Three quarters of the first six seconds' queries fail at a cold start, and some at a sharp turn |

@@ -12,6 +12,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Checks the rights for each admin request, audits it, and sees that it is answered in time. */
@@ -20,10 +21,16 @@ final class AdminAccess {
   private static final Duration MAX_REPLY_WAIT = Duration.ofSeconds(1);
 
   private final Loop loop;
+  private final BooleanSupplier inCharge;
   private final Function<AdminMessage, CompletableFuture<AdminMessage>> carryOut;
 
-  AdminAccess(Loop loop, Function<AdminMessage, CompletableFuture<AdminMessage>> carryOut) {
+  /** One that is not {@code inCharge} does no act, and must still send its callers elsewhere. */
+  AdminAccess(
+      Loop loop,
+      BooleanSupplier inCharge,
+      Function<AdminMessage, CompletableFuture<AdminMessage>> carryOut) {
     this.loop = loop;
+    this.inCharge = inCharge;
     this.carryOut = carryOut;
   }
 
@@ -35,8 +42,8 @@ final class AdminAccess {
           new Refused("that needs the " + (looks ? "monitor or the read" : "admin") + " right"));
     }
     boolean audited = !looks && caller.user() != null;
-    if (audited && !Audit.hasRoomForActs()) {
-      return completedFuture(new NotYet(Audit.NO_ROOM, false));
+    if (audited && inCharge.getAsBoolean() && !Audit.hasRoomForActs()) {
+      return completedFuture(new NotYet("the leading controller says: " + Audit.NO_ROOM, false));
     }
     CompletableFuture<AdminMessage> reply = carryOut.apply(request);
     if (audited) {

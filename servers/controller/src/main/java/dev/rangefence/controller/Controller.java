@@ -127,7 +127,9 @@ public final class Controller {
     this.voterChanges = new VoterChanges(replica);
     server.serve(LeaseMessage.PROTOCOL, List.of(loop), this::acceptLease);
     server.answer(
-        AdminMessage.PROTOCOL, loop, new AdminAccess(loop, this::checkAndCarryOut)::answer);
+        AdminMessage.PROTOCOL,
+        loop,
+        new AdminAccess(loop, this::isInCharge, this::checkAndCarryOut)::answer);
     loop.every(Duration.ofSeconds(1), this::onSecond);
     loop.every(WATCH_PAUSE, this::watchGroup);
   }
@@ -325,6 +327,11 @@ public final class Controller {
         leading.databaseCheck().hear(report.mark());
       }
     };
+  }
+
+  /** Controllers that must be recovered may have no leader until they are. */
+  private boolean isInCharge() {
+    return witness != null || (halt() != null && leaderHint() == null);
   }
 
   private CompletableFuture<AdminMessage> checkAndCarryOut(AdminMessage request) {

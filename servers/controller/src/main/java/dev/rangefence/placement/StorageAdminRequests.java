@@ -63,7 +63,7 @@ final class StorageAdminRequests {
     }
     boolean audited = !looks && caller.user() != null;
     if (audited && !Audit.hasRoomForActs()) {
-      return fail(Kind.UNAVAILABLE, Audit.NO_ROOM);
+      return fail(Kind.UNAVAILABLE, "the leading controller says: " + Audit.NO_ROOM);
     }
     CompletableFuture<PlacementMessage> reply = carryOut(request);
     if (audited) {

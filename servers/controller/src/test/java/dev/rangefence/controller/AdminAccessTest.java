@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +28,7 @@ class AdminAccessTest extends Story {
     AdminAccess access =
         new AdminAccess(
             a.process.loop(),
+            () -> true,
             request -> {
               done.add(request);
               return completedFuture(new AdminMessage.Done());
@@ -37,7 +41,8 @@ class AdminAccessTest extends Story {
     Audit.admitActsWhile(() -> false);
     try {
       assertThat(cluster.await(a.process.call(() -> access.answer(USER, act))))
-          .isEqualTo(new AdminMessage.NotYet(Audit.NO_ROOM, false));
+          .isEqualTo(
+              new AdminMessage.NotYet("the leading controller says: " + Audit.NO_ROOM, false));
       cluster.await(a.process.call(() -> access.answer(USER, look)));
       cluster.await(a.process.call(() -> access.answer(node, ofANode)));
     } finally {
@@ -46,6 +51,29 @@ class AdminAccessTest extends Story {
     cluster.await(a.process.call(() -> access.answer(USER, act)));
 
     assertThat(done).containsExactly(look, ofANode, act);
+  }
+
+  @Test
+  void aFollowerWithAFullAuditLogStillNamesTheLeader() {
+    SimProcess cli = cluster.world.process("cli", Role.CLIENT);
+    cli.appearAs(USER);
+    Caller<AdminMessage> caller = new Caller<>(cli, AdminMessage.PROTOCOL, cli.loop());
+    AdminMessage act = new AdminMessage.SetSharder(false);
+
+    Audit.admitActsWhile(() -> false);
+    try {
+      for (String name : cluster.controllers.keySet()) {
+        assertThat(
+                cluster.await(
+                    cli.call(() -> caller.call(SimWorld.addressOf(name), act, seconds(5)))))
+            .isInstanceOf(
+                name.equals(cluster.leader())
+                    ? AdminMessage.NotYet.class
+                    : AdminMessage.NotLeader.class);
+      }
+    } finally {
+      Audit.admitActsWhile(() -> true);
+    }
   }
 
   @Test

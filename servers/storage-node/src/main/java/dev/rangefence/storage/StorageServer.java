@@ -262,7 +262,8 @@ public final class StorageServer {
     }
     if (asked.step() instanceof BackupMessage.Confirm) {
       if (!Audit.hasRoomForActs()) {
-        return completedFuture(new BackupMessage.Failed(Kind.REFUSED, Audit.NO_ROOM));
+        return completedFuture(
+            new BackupMessage.Failed(Kind.REFUSED, self.name() + " says: " + Audit.NO_ROOM));
       }
       Audit.act(caller.describe(), "a backup of group " + asked.group(), "begun");
     }

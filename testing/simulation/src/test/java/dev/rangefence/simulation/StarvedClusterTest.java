@@ -30,8 +30,12 @@ class StarvedClusterTest {
 
   @BeforeEach
   void start() {
+    startWith(1);
+  }
+
+  private void startWith(long seed) {
     Simulate.silenceLogs();
-    cluster = new LoadedCluster(new LoadedCluster.Shape(3, 1, 100, false), 1);
+    cluster = new LoadedCluster(new LoadedCluster.Shape(3, 1, 100, false), seed);
     nodes = cluster.nodes;
   }
 
@@ -50,8 +54,12 @@ class StarvedClusterTest {
       value = "late answers bring pings and searches for leaders, which make the next ones later",
       withExceptions = AssertionError.class)
   void theyDoSoAgain30SecondsAfterAStorageNodeDied() {
-    assertThat(percentDoneAfter30Seconds(ofMillis(10), () -> nodes.kill("storage-1")))
-        .isEqualTo(100);
+    for (int seed = 1; seed <= 5; seed++) { // One of these passes by chance.
+      cluster.close();
+      startWith(seed);
+      assertThat(percentDoneAfter30Seconds(ofMillis(10), () -> nodes.kill("storage-1")))
+          .isEqualTo(100);
+    }
   }
 
   @Test
@@ -110,7 +118,7 @@ class StarvedClusterTest {
     restarted.forEach(nodes::kill);
     cluster.world.runFor(ofSeconds(5));
     restarted.forEach(nodes::start);
-    charge(slow, ofMillis(20));
+    charge(slow, ofMillis(13));
     cluster.world.runFor(ofSeconds(8));
     charge(slow, Duration.ZERO);
     cluster.world.runFor(ofSeconds(13));
