@@ -28,7 +28,7 @@ Seeds 700,001 to 701,500 and −700,700 to −700,001 of the simulation passed, 
 | Planted functions | Those with our own names still run | Open |
 | Event triggers | A read-only commit waits for a dump, and `ALTER EVENT TRIGGER` can fail | Open. Both came with fixes of worse bugs |
 | False stops for two histories | Nothing, in about 20 minutes on real processes. It tried no real rollback, which must stop the cluster | |
-| A slow node under light load | With random keys it still keeps its lead, since one uneven second begins the count again | Open. `PlannersTest.alsoIfThatLoadIsUneven` |
+| A slow node under light load | With random keys it still keeps its lead, since one uneven second begins the count again | [Fixed since](bugs/a-slow-node-keeps-its-lead-under-light-load.md) |
 | Files that root replaces | They lost their group | [Fixed](bugs/sudo-undoes-a-relabel.md) |
 | Promotions on PostgreSQL | Stale reads behind a proxy's two ports, a real promotion taken for a trial, and a trial host that still won | Fixed. No tester has tried those fixes |
 
@@ -63,8 +63,8 @@ The fifth was [mended later](bugs/create-shuts-out-an-older-node.md): the simula
 ## Leads that nobody tried
 
 - Always comparing with `inserted()` in `probe()` may close the late `synchronous_commit = off`.
-- With storage 250 ms away, a flood committed 630 writes in 20 s after a5a79e3d, and 1,102 on 298e35fa. That was one run each, under unequal load.
-- A drain of 1,387 tablets had not ended after 100 s. A new cluster at a removed controller's address once could not be created.
+- With storage 250 ms away, a flood committed 630 writes in 20 s after a5a79e3d, and 1,102 on 298e35fa. That was one run each, under unequal load. Since settled: in the simulation [the change commits as many or more](bugs/distant-storage-takes-few-writes.md#it-did-not-slow-floods).
+- A drain of 1,387 tablets had not ended after 100 s. Since settled: a repeat on three busy cores ended after about 270 s, with every key. The group that retires hands its tablets over one at a time, and `drain` shows no progress meanwhile. A new cluster at a removed controller's address once could not be created.
 - `TRUNCATE` of a detached partition that another role owns holds up fronted commits for 2.3 s.
 - A sole controller's early 200 did not recur in three restarts.
 - The changed arguments for fronted tables have no Spin model yet.
