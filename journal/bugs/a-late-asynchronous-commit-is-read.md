@@ -10,7 +10,10 @@ A value is kept only once the primary has flushed the log as far as it was writt
 If it has not, the probe sets a logged sequence, so that the fill's own commit flushes the log before the server sees the answer. In a read-only database that fails, and the value waits for a later fill.
 
 At first we left the flush to others, and had the relay make one twice a second. An independent test showed what that did beside any other writer: no first fill was kept.
-A working set of over 8,192 keys a shard never entered memory, since each first sight was forgotten before the second, and a snapshot of 300 cold keys timed out. A standby that is always behind can still do both.
+A working set of over 8,192 keys a shard never entered memory, since each first sight was forgotten before the second, and a snapshot of 300 cold keys timed out.
+
+With a standby both remain, as the same test showed beside 200 asynchronous commits a second, which 298e35fa bore. The standby is asked before the fill's flush, so it never has the log as far as it is written.
+We kept the fix, since the old bug was a wrong answer. We have not tried to hold a fill's value until a later probe shows that the standby has it, which should mend both. There is no test yet.
 
 | Options that we did not build | |
 |---|---|
