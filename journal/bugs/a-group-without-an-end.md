@@ -51,4 +51,4 @@ A node writes one small file when a replica starts or stops working.
 ## Tests
 
 `UpgradeStoriesTest`, `RollbackStoriesTest.alsoIfAFormerReleaseRetiredIt` and the cases beside it, `alsoIfItReturnsWhileEveryNodeThatHasTheEndIsDown`, and `custody.pml` with `FORMER`. Two tests of `UpgradeStoriesTest` are expected to fail, for the stops that are left.
-Three of its stories used to restart all controllers while the node was down. They no longer do, and one of those two tests does.
+Four of its stories used to restart all controllers while the node was down. They no longer do, and one of those two tests does.

@@ -68,6 +68,19 @@ class HistoryTest {
   }
 
   @Test
+  void whileALossIsRefusedTheLeaderSeeksAHostThatHasIt() {
+    start(1);
+    CommitMark lost = database.gateOf(owner.name()).mark();
+
+    database.rollBack(1);
+    database.failOver();
+    cluster.runFor(seconds(5));
+
+    assertRefused();
+    assertThat(database.gateOf(cluster.leader()).mark().covers(lost)).isTrue();
+  }
+
+  @Test
   void onceALossIsAcceptedTheLeaderSeeksNoHostThatHasIt() {
     start(1);
     database.restart();

@@ -261,7 +261,12 @@ final class HistoryJudge {
     if (objection != null) {
       lacking = sighting instanceof Instance found ? found : null;
       examined = Instance.NONE.id();
-      rule(new Ruling.Closed(true, objection));
+      Ruling refusal = new Ruling.Closed(true, objection);
+      // The store seeks another host by the gate's mark, which may lack what only servers have
+      // seen.
+      store.gate().follow(new Ruling.Open(Instance.NONE.id(), known.wanted()));
+      store.gate().follow(refusal);
+      rule(refusal);
       if (lacking != null && lacking.id() == lossAcceptedOn && known.complete()) {
         beginLife(lacking);
       }
