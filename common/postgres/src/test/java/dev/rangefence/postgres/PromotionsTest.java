@@ -679,6 +679,15 @@ class PromotionsTest {
     assertThat(node.instance()).isEqualTo(before);
   }
 
+  @Test
+  @ExpectedToFail("a standby refuses every query of such a transaction")
+  void aStandbyIsAskedAlsoIfTransactionsAreSerializableByDefault() {
+    awaitReplay();
+    String url = both() + "&options=-c%20default_transaction_isolation=serializable";
+
+    assertThat(choiceAt(url).unheard()).isEmpty();
+  }
+
   private void forgetAdmissions() {
     primary.sql("set rangefence.guarded = yes; delete from rangefence.slots where slot = -1");
   }
