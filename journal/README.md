@@ -304,6 +304,9 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Service in a steady state](service-in-a-steady-state.md) | Record |
 | [Testing the first fixes of 0.4.1, and then the next](testing-the-first-fixes-of-0.4.1.md) | Record |
 | [Testing 298e35fa, and the fixes after it](testing-the-later-fixes-of-0.4.1.md) | Record |
+| [Testing ff962eb8, and the last fixes of 0.4.1](testing-the-last-fixes-of-0.4.1.md) | Record |
+| [A review of the tests that changed since 0.4.0](a-review-of-the-tests-since-0.4.0.md) | Record |
+| [What became of the bugs of 0.4.0](what-became-of-the-bugs-of-0.4.0.md) | Record |
 | [Where the missed limits went](where-the-missed-limits-went.md) | Record |
 
 ## Measuring

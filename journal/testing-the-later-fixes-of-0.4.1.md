@@ -60,13 +60,15 @@ The fifth was [mended later](bugs/create-shuts-out-an-older-node.md): the simula
 | Nobody had seen `KeylessGroups` fire | It did on real processes. The snapshot was taken as the plan got a new group, and that group's new node returned with no other replica |
 | The tests of 89379f46 and 69290ef3 might pass without their fixes | They fail: `whatAnOperatorHasDisownedStopsNoLaterRecovery`, and two tests of `CompressedLinksTest` |
 
-## Leads that nobody tried
+## Leads
 
-- Always comparing with `inserted()` in `probe()` may close the late `synchronous_commit = off`.
+[The last tests](testing-the-last-fixes-of-0.4.1.md) followed most of them up.
+
+- Always comparing with `inserted()` in `probe()` may close the late `synchronous_commit = off`. [It did](bugs/a-late-asynchronous-commit-is-read.md).
 - With storage 250 ms away, a flood committed 630 writes in 20 s after a5a79e3d, and 1,102 on 298e35fa. That was one run each, under unequal load. Since settled: in the simulation [the change commits as many or more](bugs/distant-storage-takes-few-writes.md#it-did-not-slow-floods).
 - A drain of 1,387 tablets had not ended after 100 s. Since settled: a repeat on three busy cores ended after about 270 s, with every key. The group that retires hands its tablets over one at a time, and `drain` shows no progress meanwhile. A new cluster at a removed controller's address once could not be created.
-- `TRUNCATE` of a detached partition that another role owns holds up fronted commits for 2.3 s.
+- `TRUNCATE` of a detached partition that another role owns holds up fronted commits for 2.3 s. [Fixed since](bugs/truncate-of-a-detached-partition-holds-up-commits.md).
 - A sole controller's early 200 did not recur in three restarts.
-- The changed arguments for fronted tables have no Spin model yet.
+- The changed arguments for fronted tables had no Spin model. They now have `front-restricted` and `front-standby`.
 
 We built a stop for a mistaken cluster that 0.4.0 created, and left it out. It would also have stopped clusters that 0.3 had restored or recovered.

@@ -1,0 +1,60 @@
+# Testing ff962eb8, and the last fixes of 0.4.1
+
+Status: a record. It follows [the later tests](testing-the-later-fixes-of-0.4.1.md). The testers were models that had not written the code. They had three or four busy cores, so they judged safety and no limit of time.
+
+## Tests of ff962eb8
+
+| Part | What was recorded | New bugs |
+|---|---|---|
+| The core, on both stores, with TLS, fronted tables and every client | 282,329 reads and 54,311 writes, and 22 shapes of rollback | 2, on PostgreSQL. [A recovery hid one lost write](bugs/a-recoverys-fence-hides-a-lost-write.md), which is fixed. [An accepted loss stopped the cluster again](bugs/an-accepted-loss-stops-the-cluster-again.md), which is fixed in part |
+| Clients, connectors and fronted tables, through PgBouncer | 536,000 reads and 81,000 writes, with 114 faults | 1, fixed: [Node's pool stayed dead](bugs/silent-handshakes-fill-nodes-pool.md) |
+| The operator's tools | About 190,000 reads and 108,000 writes | The same accepted loss, and a wrong exit code, which is fixed |
+
+No record had a stale read or a lost write. On busy cores one had an outage of 39 s after all nodes were killed.
+
+## The scripts of earlier bugs
+
+| Scripts | Build | Hold | Fail | Cannot tell |
+|---|---|---|---|---|
+| 137, of the bugs before 0.4.0 | ff962eb8 | 130 | 4 | 3 |
+| 72, of the bugs of 0.4.0 | 152be40b | 60 | 7 | 5 |
+
+- Two failures were new to us: [a refill that never ends](bugs/a-learner-loses-its-log-between-attempts.md), which is fixed, and [deletes that free no room](bugs/flushes-take-the-room-for-compaction.md), which is open.
+- The lost `WATCH` and Spring's hidden `EXEC` fail in both sets, and the failed `WATCH` in a pool fails too. They are known issues.
+- Three scripts of overload failed, on a machine with five times as many runnable threads as cores.
+- Going back to 0.3.2 failed. That script holds with 0.4.0, which is the release that one may go back to.
+- Two scripts that cannot tell install the chart with `create=true`, which is refused now. One needs an older PostgreSQL, one waits for a torn read, and one was too slow to use up a range's versions.
+- The script of the full heap still runs out of memory, since it does not wait for its clients to close. [A mended copy](bugs/closed-clients-leak-after-a-full-heap.md) held on an earlier build.
+
+`mvn verify` in a fresh clone passed every module before the acceptance tests. We stopped it after 23 of their 54 classes, on that same overloaded machine. Four tests had failed by then. Three missed a timeout or a wait, and one record was too sparse to be ordered.
+
+## Tests of the fixes
+
+Again nearly every large fix had a fault, and none of those showed in a record.
+
+| Fix | What its tester found | State |
+|---|---|---|
+| A recovery's fence | A second try could draw a lower fence, and a later rollback then passed. An abandoned recovery stopped the real controllers | Both fixed |
+| A host that was promoted for a trial | A copy on the same timeline still won | Fixed |
+| The same code | The cluster did not return to the right primary, and `serializable` as the default failed questions to standbys. Both were in 0.4.0 | The first is fixed, and no tester tried that. The second is open |
+| A late asynchronous commit | Cold reads failed in any busy database | [Its entry](bugs/a-late-asynchronous-commit-is-read.md) |
+| `front setup` | The database's owner could become a superuser. That was in 298e35fa, and not in 0.4.0 | [Fixed](bugs/a-database-owner-shadows-our-types.md) |
+| Node's helpers | It hid unrelated errors, in two ways | Taken back |
+| Node's pool | Calls with long timeouts failed or hung | Fixed |
+| Audit lines | A former leader with a full log held up commands | Fixed, and no tester tried that |
+| A slow node's lead | The tester never saw the lead move, but did not measure whether the node counted as slow | Shown only in a unit test |
+| Netty 4.1, wide snapshots and refills | Nothing | |
+
+One fix made a test unable to fail, and its tester noticed. That check is back.
+Four stories of `UpgradeStoriesTest` no longer restart all controllers together, since that now stops the cluster on purpose. One marked story keeps the restart.
+
+## Leads that nobody tried
+
+- `ALTER TABLE ALL IN TABLESPACE` deadlocked four commits when two tables were fronted.
+- Fronted reads return about 25 s after a frozen primary is replaced. Two silent hosts might pass 30 s.
+- A `REPEATABLE READ` writer updates no rows after a table's rewrite. That made two reads look stale, and might explain [the eight earlier ones](bugs/eight-stale-reads-after-a-fail-over.md).
+- A working gateway's first `/health` can give an outdated 503.
+- `cluster restart` on a running cluster of 0.3.2 printed nothing for two minutes.
+- A lone surrogate in a UTF-16 file is imported as U+FFFD, with no warning.
+- `restore --check` can advise a backup whose base was pruned.
+- `pg_restore --clean` between the fronting schemas of 298e35fa and today's reports errors. `front setup` then succeeds.
