@@ -62,3 +62,21 @@ A later review took up the three tests that needed a race.
 - **`GatewayIT`** had already been given a write that starts inside its fault.
 
 The review also read most real-time tests that are new since 0.4.0. The tightest margins that it found are 2.5 s for one query and a commit in `LocksTest`, and 2 s for a step of 50 ms in the Node client's `links.test.ts`. Both are the product's own timeouts, and were left.
+
+## A hunt with load and stalls, for 0.4.1
+
+After CI had [refused another commit](a-test-of-rot-relied-on-its-leader.md), we repeated the real-time tests outside the Raft module, up to five classes at a time on two cores.
+
+| Tests | Runs of each class | Failures |
+|---|---|---|
+| Fronted tables, on both versions, and PostgreSQL | Three, then with the JVM stopped for 0.7 s every few seconds, then for 1.6 s. `LikeSqlTest` ran only with the short stops | None. With the long stops, `PromotionsTest` was still working when we ended it after ten minutes |
+| 60 classes of unit tests with real threads or sockets | About four, and once with each kind of stop | None |
+| Most acceptance tests that changed since 0.4.0, and the clients, on three cores | One to five, some with stops | None |
+| The chart on a control plane | Eight | None |
+
+We also doubted that a seed fixes a simulation, since the order of `Set.of` and identity hashes differ between JVMs. We ran 17 classes in two JVMs, the second with random hashes, and compared the digest of each simulated world. All were equal.
+The scenarios and the other tests that own eight cores were not repeated. Their tightest margin in two whole runs was a cut owner's writes, at 2.84 s of 3.
+
+**`TwoHistoriesIT` counted the start of eight JVMs against its wait.** It failed once in a starved `mvn verify`, with a controller that was still "catching up" after 30 s.
+Our first guess was an order of starts that leaves it stuck, but both extreme orders passed. With three copies on seven cores, the controller first answered after 12 to 16 s, passed through that very state, and halted 3 to 5 s later.
+So a slow start is the likely cause, though the failed run's logs are gone. The test now waits until each process answers, and only then begins its 30 s.

@@ -16,6 +16,7 @@ import dev.rangefence.store.directory.TabletPhase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -129,6 +130,8 @@ class TwoHistoriesIT {
     startOn(snapshot);
     newer.forEach(LocalNode::start);
     cluster.node("cache-1").start();
+    // Eight processes that start at once can take most of the next wait's patience.
+    cluster.nodes().forEach(node -> node.awaitAnswer(Duration.ofMinutes(1)));
 
     assertHaltedFor("storage has two histories");
     Path state = newer.getFirst().dataFolder().resolve("state");
