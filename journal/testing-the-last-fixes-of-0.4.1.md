@@ -48,6 +48,17 @@ Again nearly every large fix had a fault, and none of those showed in a record.
 One fix made a test unable to fail, and its tester noticed. That check is back.
 Four stories of `UpgradeStoriesTest` no longer restart all controllers together, since that now stops the cluster on purpose. One marked story keeps the restart.
 
+## What the fixes cost reads
+
+The method is that of [the first tests](testing-the-first-fixes-of-0.4.1.md#what-the-fixes-cost-reads). Each pair has all the fixes between its commits, and ran on a machine of its own. The benchmark has no fronted table.
+
+| Commit | Queries a second for each core | Query p99, ms |
+|---|---|---|
+| 298e35fa | 2,840; 3,140; 2,940 | 2.8; 2.2; 2.4 |
+| ff962eb8, beside it | 2,910; 2,750; 2,880 | 2.9; 2.6; 2.8 |
+| 298e35fa | 3,180; 2,810; 3,030 | 1.9; 2.6; 2.3 |
+| eb07d97d, beside it | 3,060; 3,000; 3,280 | 1.8; 1.9; 1.9 |
+
 ## Leads that nobody tried
 
 - `ALTER TABLE ALL IN TABLESPACE` deadlocked four commits when two tables were fronted.

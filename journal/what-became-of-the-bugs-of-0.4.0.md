@@ -82,7 +82,7 @@ Each entry has its own cost. These are the ones that most users will meet.
 
 | In | Cost |
 |---|---|
-| Speed of reads | None that three runs each can show. The figures are with [the first](testing-the-first-fixes-of-0.4.1.md#what-the-fixes-cost-reads) and [the later](testing-the-later-fixes-of-0.4.1.md#what-the-fixes-cost-reads) tests. A fronted miss [looks at the catalog twice](bugs/a-fronted-read-follows-another-catalog.md), and [may flush the log](bugs/a-late-asynchronous-commit-is-read.md) |
+| Speed of reads | None that three runs each can show. The figures are with [the first](testing-the-first-fixes-of-0.4.1.md#what-the-fixes-cost-reads), [the later](testing-the-later-fixes-of-0.4.1.md#what-the-fixes-cost-reads) and [the last](testing-the-last-fixes-of-0.4.1.md#what-the-fixes-cost-reads) tests. A fronted miss [looks at the catalog twice](bugs/a-fronted-read-follows-another-catalog.md), and [may flush the log](bugs/a-late-asynchronous-commit-is-read.md) |
 | Speed of writes | PostgreSQL as the store [took about 12% fewer calls](bugs/any-user-stalls-the-postgres-store.md). Each commit to a fronted table waits for the disk. An import reads its files once more |
 | Availability | The cluster stops, until an operator chooses, in more cases where it hears of another history. On PostgreSQL, a server that hears no controller stops reading in more cases. Unlogged fronted tables stay out of memory |
 | Operators | `front setup` must run again, each change of the chart needs `deploy/roll`, and programs from before 0.4.0 are refused |
