@@ -87,6 +87,14 @@ end:
      }
      got = value;
      atomic { flushed = (flushes && flushed < written -> written : flushed); flushes = false } /* The fill commits. */
+     if /* It may wait a moment for the standby, and ask again. */
+#ifdef BUG_WAIT_IS_PROOF
+     :: reached = written
+#else
+     :: reached = REACHED
+#endif
+     :: skip
+     fi;
      atomic {
        if
        :: free && filling ->

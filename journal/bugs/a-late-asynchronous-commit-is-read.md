@@ -12,8 +12,9 @@ If it has not, the probe sets a logged sequence, so that the fill's own commit f
 At first we left the flush to others, and had the relay make one twice a second. An independent test showed what that did beside any other writer: no first fill was kept.
 A working set of over 8,192 keys a shard never entered memory, since each first sight was forgotten before the second, and a snapshot of 300 cold keys timed out.
 
-With a standby both remain, as the same test showed beside 200 asynchronous commits a second, which 298e35fa bore. The standby is asked before the fill's flush, so it never has the log as far as it is written.
-We kept the fix, since the old bug was a wrong answer. We have not tried to hold a fill's value until a later probe shows that the standby has it, which should mend both. There is no test yet.
+With a standby both remained, as the same test showed beside 200 asynchronous commits a second, which 298e35fa bore. The standby is asked before the fill's flush, so it never has the log as far as it is written.
+So after its commit a fill now asks the same session again, for up to 20 ms. A drop still voids it meanwhile, and only a reported position counts. Once a wait has been in vain, no fill waits until the standbys have that position, so a stalled one does not hold the four readers (`aFirstFillWaitsForAStandbyButNotAgainForOneThatStalls` in `LostCommitsTest`).
+A standby that is always more than 20 ms behind still has both effects. To hold a fill's value until a later probe shows it there should mend that, and we have not tried it.
 
 | Options that we did not build | |
 |---|---|
@@ -22,7 +23,7 @@ We kept the fix, since the old bug was a wrong answer. We have not tried to hold
 
 ## Cost
 
-While the database writes anything, a batch of misses takes a transaction id and waits for one flush. Such fills also find each other's records unflushed. Hits cost nothing more.
+While the database writes anything, a batch of misses takes a transaction id and waits for one flush, and up to 20 ms for the standbys. Such fills also find each other's records unflushed. Hits cost nothing more.
 
 ## The tests
 

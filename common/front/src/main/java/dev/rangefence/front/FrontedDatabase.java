@@ -42,8 +42,12 @@ public final class FrontedDatabase implements FrontedStore {
    * @param tls whether the database must be verified, unless its address says otherwise
    */
   public FrontedDatabase(String url, boolean tls) {
+    this(url, tls, new StandbyWait(StandbyWait.USUAL_LIMIT));
+  }
+
+  FrontedDatabase(String url, boolean tls, StandbyWait standbyWait) {
     this.source = Primary.at(url, tls);
-    this.readers = new Readers(source);
+    this.readers = new Readers(source, standbyWait);
     this.leaseSession = new Session(source);
   }
 

@@ -49,13 +49,22 @@ final class Readers implements AutoCloseable {
       long sinceNanos,
       CompletableFuture<List<Filled>> result) {}
 
-  private record Row(@Nullable Filled filled, @Nullable String refusal) {}
+  private record Row(@Nullable Filled filled, @Nullable String refusal) {
+    Row replicatedTo(long position) {
+      return filled == null
+          ? this
+          : new Row(
+              new Filled(filled.value(), filled.generation(), filled.written(), position), refusal);
+    }
+  }
 
   private final Deque<Read> waiting = new ArrayDeque<>();
   private final AtomicInteger reconnects = new AtomicInteger();
+  private final StandbyWait standbyWait;
   private final List<Thread> threads;
 
-  Readers(DataSource source) {
+  Readers(DataSource source, StandbyWait standbyWait) {
+    this.standbyWait = standbyWait;
     Thread.Builder builder = Thread.ofPlatform().name("front-reader-", 1).daemon();
     threads = Stream.generate(() -> builder.start(() -> work(source))).limit(THREADS).toList();
   }
@@ -134,7 +143,7 @@ final class Readers implements AutoCloseable {
           session.close();
         }
         try {
-          deliver(batch, queryBetweenDdl(session, batch));
+          deliver(batch, onceReplicated(session, queryBetweenDdl(session, batch)));
         } catch (SQLException e) {
           StoreUnavailable failure =
               UNREADABLE.contains(String.valueOf(e.getSQLState()))
@@ -146,6 +155,18 @@ final class Readers implements AutoCloseable {
     } catch (InterruptedException closed) {
       // Nobody is left to wait for the rest.
     }
+  }
+
+  /** The rows of one statement share their positions. */
+  private List<Row> onceReplicated(Session session, List<Row> rows) throws SQLException {
+    for (Row row : rows) {
+      Filled filled = row.filled();
+      if (filled != null && filled.generation() != FrontedStore.NO_GENERATION) {
+        long position = standbyWait.await(session, filled.written(), filled.replicated());
+        return rows.stream().map(each -> each.replicatedTo(position)).toList();
+      }
+    }
+    return rows;
   }
 
   /** The database voids a read during which one of its tables was changed (F6). */

@@ -2,9 +2,12 @@ package dev.rangefence.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.core.Key;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.store.FrontedStore.Filled;
 import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +52,43 @@ final class LostCommitsTest extends Stage {
           """);
       assertThat(fill("acl/1").replicated()).as("another role's code is not run").isZero();
     }
+  }
+
+  @Test
+  void aFirstFillWaitsForAStandbyButNotAgainForOneThatStalls() throws Exception {
+    owner.run("create unlogged sequence probes");
+    rewrite("probe", "keepable := array", "perform nextval('public.probes'); keepable := array");
+    server.backUpTo(folder.resolve("near"), true);
+    try (LocalPostgres _ = start("near", 1, server.asPrimary())) {
+      awaitStandbyAt(0);
+      String sender = superuser.text("select pid from pg_stat_replication").orElseThrow();
+      CompletableFuture<Filled> first;
+      signal("-STOP", sender);
+      try {
+        owner.run("begin; create table other()");
+        assertThat(isReplicated("acl/1")).isFalse();
+        long before = probes();
+        assertThat(isReplicated("acl/2")).isFalse();
+        assertThat(probes()).isEqualTo(before + 1);
+
+        first =
+            keep(new FrontedDatabase(url("owner"), false, new StandbyWait(Duration.ofHours(1))))
+                .fill(Key.of("sql/acl/1"));
+        while (!first.isDone() && probes() < before + 4) {
+          superuser.run("select pg_sleep(0.005)");
+        }
+        assertThat(first).isNotDone();
+      } finally {
+        signal("-CONT", sender);
+      }
+      Filled filled = first.join();
+      assertThat(filled.generation()).isNotZero();
+      assertThat(filled.replicated()).isGreaterThanOrEqualTo(filled.written());
+    }
+  }
+
+  private long probes() throws SQLException {
+    return Long.parseLong(superuser.text("select last_value from probes").orElseThrow());
   }
 
   @Test
