@@ -37,7 +37,7 @@ Again nearly every large fix had a fault, and none of those showed in a record.
 | A recovery's fence | A second try could draw a lower fence, and a later rollback then passed. An abandoned recovery stopped the real controllers | Both fixed |
 | A host that was promoted for a trial | A copy on the same timeline still won | Fixed |
 | The same code | The cluster did not return to the right primary, and `serializable` as the default failed questions to standbys. Both were in 0.4.0 | The first is fixed, and no tester tried that. The second is open |
-| A late asynchronous commit | Cold reads failed in any busy database | [Its entry](bugs/a-late-asynchronous-commit-is-read.md) |
+| A late asynchronous commit | Cold reads failed in any busy database | [Fixed](bugs/a-late-asynchronous-commit-is-read.md), unless a standby is over 20 ms behind |
 | `front setup` | The database's owner could become a superuser. That was in 298e35fa, and not in 0.4.0 | [Fixed](bugs/a-database-owner-shadows-our-types.md) |
 | Node's helpers | It hid unrelated errors, in two ways | Taken back |
 | Node's pool | Calls with long timeouts failed or hung | Fixed |
