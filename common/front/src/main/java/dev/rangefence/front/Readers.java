@@ -162,7 +162,8 @@ final class Readers implements AutoCloseable {
     for (Row row : rows) {
       Filled filled = row.filled();
       if (filled != null && filled.generation() != FrontedStore.NO_GENERATION) {
-        long position = standbyWait.await(session, filled.written(), filled.replicated());
+        long position =
+            standbyWait.await(StandbyWait.at(session), filled.written(), filled.replicated());
         return rows.stream().map(each -> each.replicatedTo(position)).toList();
       }
     }

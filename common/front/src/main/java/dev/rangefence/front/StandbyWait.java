@@ -13,7 +13,21 @@ final class StandbyWait {
   private static final String POSITION =
       "select replicated from pg_catalog.pg_sleep(?::int / 1000.0), rangefence_front.probe('{}')";
 
+  private static final int MOST_DOUBLINGS = 8;
+
+  /** Asks the session whose committed probe gave a fill's positions. */
+  interface Position {
+    long after(int millis) throws SQLException;
+  }
+
   private final long limitNanos;
+
+  /**
+   * A distant standby always comes too late, so each wait in vain doubles the fills that skip it.
+   */
+  private int waitsInVain;
+
+  private int skips;
 
   /** No fill waits until the standbys have this, so one that stalls slows few misses. */
   private volatile long gaveUpOn;
@@ -22,27 +36,34 @@ final class StandbyWait {
     this.limitNanos = limit.toNanos();
   }
 
-  /**
-   * Returns how much of the log a fail-over would keep.
-   *
-   * @param session the one whose committed probe gave the two positions
-   */
-  long await(Session session, long written, long replicated) throws SQLException {
+  static Position at(Session session) {
+    return millis -> Long.parseLong(session.text(POSITION, millis).orElseThrow());
+  }
+
+  /** Returns how much of the log a fail-over would keep. */
+  long await(Position position, long written, long replicated) throws SQLException {
     long missed = gaveUpOn;
     // A database that has written less has been restored since.
-    if (replicated >= written || (replicated < missed && missed <= written)) {
+    if (replicated >= written || (replicated < missed && missed <= written) || skipsThisOne()) {
       return replicated;
     }
     long startNanos = System.nanoTime();
-    long reached = position(session, 0);
+    long reached = position.after(0);
     while (reached < written && System.nanoTime() - startNanos < limitNanos) {
-      reached = position(session, 1);
+      reached = position.after(1);
     }
     gaveUpOn = reached < written ? written : 0;
+    noteWait(reached < written);
     return reached;
   }
 
-  private static long position(Session session, int afterMillis) throws SQLException {
-    return Long.parseLong(session.text(POSITION, afterMillis).orElseThrow());
+  private synchronized boolean skipsThisOne() {
+    skips = Math.max(0, skips - 1);
+    return skips > 0;
+  }
+
+  private synchronized void noteWait(boolean inVain) {
+    skips = inVain ? 1 << waitsInVain : 0;
+    waitsInVain = inVain ? Math.min(waitsInVain + 1, MOST_DOUBLINGS) : 0;
   }
 }
