@@ -36,8 +36,9 @@ Again nearly every large fix had a fault, and none of those showed in a record.
 |---|---|---|
 | A recovery's fence | A second try could draw a lower fence, and a later rollback then passed. An abandoned recovery stopped the real controllers | Both fixed |
 | A host that was promoted for a trial | A copy on the same timeline still won | Fixed |
-| The same code | The cluster did not return to the right primary, and `serializable` as the default failed questions to standbys. Both were in 0.4.0 | The first is fixed, and no tester tried that. The second is open |
+| The same code | The cluster did not return to the right primary, and `serializable` as the default failed questions to standbys. Both were in 0.4.0 | The first is fixed, and held for a later tester. The second is open |
 | A late asynchronous commit | Cold reads failed in any busy database | [Fixed](bugs/a-late-asynchronous-commit-is-read.md), unless a standby is over 20 ms behind |
+| The wait for standbys | Beside a distant one, most misses waited in vain | Fixed. Its script passes, and no tester tried more |
 | `front setup` | The database's owner could become a superuser. That was in 298e35fa, and not in 0.4.0 | [Fixed](bugs/a-database-owner-shadows-our-types.md) |
 | Node's helpers | It hid unrelated errors, in two ways | Taken back |
 | Node's pool | Calls with long timeouts failed or hung | Fixed |
@@ -47,6 +48,22 @@ Again nearly every large fix had a fault, and none of those showed in a record.
 
 One fix made a test unable to fail, and its tester noticed. That check is back.
 Four stories of `UpgradeStoriesTest` no longer restart all controllers together, since that now stops the cluster on purpose. One marked story keeps the restart.
+
+## The last check
+
+It ran on 117b6c7f. Only the rule by which fills skip the wait for standbys changed afterwards.
+
+| Check | Result |
+|---|---|
+| A record with every client, on both stores, with TLS and with fronted tables | 165,796 reads, 16,178 commits, 1,847 moves and 43 faults. No answer was wrong, and nothing was lost. Two checkers each caught a planted stale read and a planted loss |
+| Its time limits | **One was missed:** a write took 2.7 s after a loss of guards, against 2 s. We did not trace it. Sixty late timeouts on busy cores were not judged |
+| Eight rollbacks | None lost a write or served an old value |
+| Data of 3da36f2, 7c8a25b4, 780bd9c6, d90e64cd and 298e35fa | All opened whole on both stores, as did their backups, dumps and exports |
+| The examples and clients of 0.4.0 | All 44 checks passed |
+| 59 of the scripts of 0.4.0's bugs | 57 hold. The failed `WATCH` still fails, and the one that waits for a torn read cannot tell |
+| `bin/rangefence demo` in a fresh clone | Passed |
+
+A last tester made 23 fail-overs and 13 crashes of a fronted database, which lost about 550 commits. No hit showed one.
 
 ## What the fixes cost reads
 
@@ -59,8 +76,18 @@ The method is that of [the first tests](testing-the-first-fixes-of-0.4.1.md#what
 | 298e35fa | 3,180; 2,810; 3,030 | 1.9; 2.6; 2.3 |
 | eb07d97d, beside it | 3,060; 3,000; 3,280 | 1.8; 1.9; 1.9 |
 
+Single fronted misses were timed in turn on a busy machine, 1,000 in each run, with four writers. Each cell has the medians of three runs, in ms.
+
+| Commit | Idle | Beside writes | With a standby | With both |
+|---|---|---|---|---|
+| 298e35fa | 3.3; 3.4; 2.5 | 3.1; 2.9; 2.5 | 4.7; 4.5; 4.3 | 4.7; 4.6; 3.9 |
+| a92b9a9d | 2.8; 3.0; 3.0 | 3.4; 3.1; 3.2 | 4.8; 4.7; 4.4 | 7.4; 6.2; 4.4 |
+
+With both, the p99 rose from between 5.3 and 6.8 ms to between 8.0 and 12.3.
+
 ## Leads that nobody tried
 
+- Behind a pooler in transaction mode, which the manual rules out for cache servers, a fill's second question could reach another server after a fail-over.
 - `ALTER TABLE ALL IN TABLESPACE` deadlocked four commits when two tables were fronted.
 - Fronted reads return about 25 s after a frozen primary is replaced. Two silent hosts might pass 30 s.
 - A `REPEATABLE READ` writer updates no rows after a table's rewrite. That made two reads look stale, and might explain [the eight earlier ones](bugs/eight-stale-reads-after-a-fail-over.md).
