@@ -36,7 +36,7 @@ class ScenariosIT {
       List.of("stalled-write", "churn", "guard-loss", "controller-outage", "upgrade");
 
   /** The commit from which {@code upgrade} starts. Each release puts the one before it here. */
-  private static final String LAST_RELEASE = "d90e64cd";
+  private static final String LAST_RELEASE = "a18392f2";
 
   private static final String OWNER_CRASH = "owner-crash";
   private static final String FIRST_KILL = "cold: kill \\S+: writes resume within ";

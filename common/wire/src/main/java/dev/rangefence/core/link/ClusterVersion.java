@@ -9,10 +9,11 @@ package dev.rangefence.core.link;
 public enum ClusterVersion {
   V0_3,
   /** Adds compressed values. */
-  V0_4;
+  V0_4,
+  V0_5;
 
   /** That of this release. */
-  public static final ClusterVersion CURRENT = V0_4;
+  public static final ClusterVersion CURRENT = V0_5;
 
   public boolean isAtLeast(ClusterVersion other) {
     return compareTo(other) >= 0;
