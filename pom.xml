@@ -28,6 +28,9 @@
     <module>servers/storage-node</module>
     <module>servers/gateway</module>
     <module>servers/launcher</module>
+    <!-- What the command stands on -->
+    <module>admin/cluster</module>
+    <module>admin/loader</module>
     <!-- What only tests and measures -->
     <module>testing/tools</module>
     <module>testing/simulation</module>
@@ -208,6 +211,16 @@
       <dependency>
         <groupId>dev.rangefence</groupId>
         <artifactId>rangefence-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.rangefence</groupId>
+        <artifactId>rangefence-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.rangefence</groupId>
+        <artifactId>rangefence-loader</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -21,11 +21,21 @@
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-server</artifactId>
+      <artifactId>rangefence-linked</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-loader</artifactId>
+    </dependency>
+    <!-- For the tests and the archive of the tools. The command runs without it. -->
+    <dependency>
+      <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-tools</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
@@ -89,6 +99,17 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <id>copy-the-tools</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>provided</includeScope>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
           <!-- Tells the script which jar is this release's, among those that others have left. -->
           <execution>
             <id>name-the-servers-jar</id>
@@ -116,6 +137,10 @@
               <addClasspath>true</addClasspath>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
+            <!-- Where this jar is present, it adds its commands. -->
+            <manifestEntries>
+              <Class-Path>rangefence-tools-${project.version}.jar</Class-Path>
+            </manifestEntries>
           </archive>
         </configuration>
       </plugin>

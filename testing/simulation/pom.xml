@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-loader</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-tools</artifactId>
       <!-- A replay prints the nodes' logs itself, by simulated time. -->
       <exclusions>

@@ -9,12 +9,12 @@
   </parent>
 
   <artifactId>rangefence-tools</artifactId>
-  <description>Local clusters, the fault proxy, the benchmark and the verifier.</description>
+  <description>The benchmark and the verifier.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-server</artifactId>
+      <artifactId>rangefence-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
@@ -48,14 +48,26 @@
       <artifactId>lettuce-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-wire</artifactId>
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <!-- The command's manifest names this jar, and this one's names its libraries. -->
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addClasspath>true</addClasspath>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,6 +1,5 @@
 package dev.rangefence.cli;
 
-import dev.rangefence.bench.BenchCommand;
 import dev.rangefence.cli.admin.AcceptLossCommand;
 import dev.rangefence.cli.admin.ChurnCommand;
 import dev.rangefence.cli.admin.ControllersCommand;
@@ -37,12 +36,14 @@ import dev.rangefence.cli.security.UserCommand;
 import dev.rangefence.launcher.Commands;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Failures;
+import dev.rangefence.launcher.MoreCommands;
 import dev.rangefence.launcher.roles.CacheCommand;
 import dev.rangefence.launcher.roles.ControllerCommand;
 import dev.rangefence.launcher.roles.GatewayCommand;
 import dev.rangefence.launcher.roles.StorageCommand;
-import dev.rangefence.verify.VerifyCommand;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 
 /** The entry point of the rangefence command. Servers start from the launcher's own. */
 public final class Main {
@@ -84,9 +85,7 @@ public final class Main {
           FrontCommand.class,
           CertsCommand.class,
           UserCommand.class,
-          FaultCommand.class,
-          VerifyCommand.class,
-          BenchCommand.class);
+          FaultCommand.class);
 
   private Main() {}
 
@@ -104,6 +103,8 @@ public final class Main {
   }
 
   static int run(List<String> words) {
-    return new Commands(COMMANDS).run(words);
+    List<Class<?>> commands = new ArrayList<>(COMMANDS);
+    ServiceLoader.load(MoreCommands.class).forEach(more -> commands.addAll(more.commands()));
+    return new Commands(commands).run(words);
   }
 }

@@ -69,7 +69,7 @@ class ArchitectureTest {
           entry(
               "linked", List.of("cache", "client", "control", "net", "node", "protocol", "store")));
 
-  private static final List<String> TOOLS = List.of("cluster", "bench", "verify", "cli");
+  private static final List<String> TOOLS = List.of("cluster", "bench", "verify", "tools", "cli");
 
   /** What the simulation runs. */
   private static final List<String> PROTOCOL_LOGIC =
@@ -110,6 +110,22 @@ class ArchitectureTest {
     assertThat(SHIPPED.stream().map(ArchitectureTest::moduleOf))
         .containsAll(MAY_USE.keySet())
         .containsAll(TOOLS);
+  }
+
+  @Test
+  void nothingOutsideTheTestingFolderUsesWhatIsInIt() {
+    String[] testing = {"..bench..", "..verify..", "dev.rangefence.tools..", "..simulation.."};
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(testing)
+        .should()
+        .dependOnClassesThat(resideInAnyPackage(testing))
+        .check(SHIPPED);
+    assertThat(
+            SHIPPED.stream()
+                .filter(resideInAnyPackage(testing).negate())
+                .map(type -> type.getSource().orElseThrow().getUri().toString()))
+        .noneMatch(where -> where.matches(".*(/testing/tools/target/|/rangefence-tools-).*"));
   }
 
   @Test

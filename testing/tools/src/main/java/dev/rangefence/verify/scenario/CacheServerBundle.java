@@ -1,10 +1,10 @@
 package dev.rangefence.verify.scenario;
 
 import dev.rangefence.cache.owner.Ownership;
-import dev.rangefence.cluster.BundledServer;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.net.Loops;
 import dev.rangefence.node.PortClaim;
+import dev.rangefence.tools.BundledServer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -30,7 +30,7 @@ final class LostControllers {
   private static final Duration NOTICING = Duration.ofSeconds(30);
   private static final int RECOVER_SECONDS = 60;
 
-  /** Known by name only, since the command line depends on this module. */
+  /** Known by name only, since the tests of the command line depend on this module. */
   private static final String COMMAND_LINE = "dev.rangefence.cli.Main";
 
   private LostControllers() {}

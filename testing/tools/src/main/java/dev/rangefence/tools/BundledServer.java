@@ -1,9 +1,10 @@
-package dev.rangefence.cluster;
+package dev.rangefence.tools;
 
 import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Role;
