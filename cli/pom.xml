@@ -12,6 +12,7 @@
 
   <properties>
     <distribution>${project.basedir}/../distribution</distribution>
+    <assembly.skipAssembly>false</assembly.skipAssembly>
   </properties>
 
   <dependencies>
@@ -145,10 +146,66 @@
         </configuration>
       </plugin>
       <plugin>
-        <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.8.0</version>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>license-maven-plugin</artifactId>
+        <version>2.7.1</version>
+        <configuration>
+          <skipAddThirdParty>${assembly.skipAssembly}</skipAddThirdParty>
+          <outputDirectory>${project.build.directory}/notices</outputDirectory>
+          <excludedGroups>dev\.rangefence</excludedGroups>
+          <failOnMissing>true</failOnMissing>
+          <force>true</force>
+        </configuration>
         <executions>
           <execution>
+            <id>archive</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>add-third-party</goal>
+            </goals>
+            <configuration>
+              <excludedScopes>test,provided</excludedScopes>
+              <thirdPartyFilename>archive.txt</thirdPartyFilename>
+            </configuration>
+          </execution>
+          <execution>
+            <id>tools</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>add-third-party</goal>
+            </goals>
+            <configuration>
+              <excludedScopes>test</excludedScopes>
+              <thirdPartyFilename>tools.txt</thirdPartyFilename>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <configuration>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+          <tarLongFileMode>posix</tarLongFileMode>
+        </configuration>
+        <executions>
+          <execution>
+            <id>rocksdb</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>rocksdbjni-${rocksdb.version}</finalName>
+              <outputDirectory>${project.build.directory}/for-linux</outputDirectory>
+              <descriptors>
+                <descriptor>${distribution}/rocksdb.xml</descriptor>
+              </descriptors>
+            </configuration>
+          </execution>
+          <execution>
+            <id>archive</id>
             <phase>package</phase>
             <goals>
               <goal>single</goal>
@@ -156,11 +213,22 @@
             <configuration>
               <finalName>rangefence-${project.version}</finalName>
               <outputDirectory>${distribution}/target</outputDirectory>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-              <tarLongFileMode>posix</tarLongFileMode>
               <descriptors>
                 <descriptor>${distribution}/archive.xml</descriptor>
+              </descriptors>
+            </configuration>
+          </execution>
+          <execution>
+            <id>tools</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>rangefence-tools-${project.version}</finalName>
+              <outputDirectory>${distribution}/target</outputDirectory>
+              <descriptors>
+                <descriptor>${distribution}/tools.xml</descriptor>
               </descriptors>
             </configuration>
           </execution>
@@ -174,6 +242,7 @@
             <rangefence.checkout>${maven.multiModuleProjectDirectory}</rangefence.checkout>
             <rangefence.version>${project.version}</rangefence.version>
             <rangefence.archive>${distribution}/target/rangefence-${project.version}.tar.gz</rangefence.archive>
+            <rangefence.tools>${distribution}/target/rangefence-tools-${project.version}.tar.gz</rangefence.tools>
           </systemPropertyVariables>
         </configuration>
         <executions>

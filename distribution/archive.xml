@@ -1,86 +1,17 @@
 <?xml version="1.0" encoding="UTF-8"?>
+<!-- What a deployment needs. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>archive</id>
   <formats>
     <format>tar.gz</format>
   </formats>
-
+  <componentDescriptors>
+    <componentDescriptor>../distribution/contents.xml</componentDescriptor>
+  </componentDescriptors>
   <files>
     <file>
-      <source>${project.basedir}/../cli/target/lib/rangefence.jar</source>
-      <outputDirectory>lib</outputDirectory>
-    </file>
-    <file>
-      <source>${project.basedir}/../cli/target/lib/server-jar.txt</source>
-      <outputDirectory>lib</outputDirectory>
-    </file>
-    <file>
-      <source>${project.basedir}/../deploy/roll</source>
-      <outputDirectory>deploy</outputDirectory>
-      <fileMode>0755</fileMode>
+      <source>${project.build.directory}/notices/archive.txt</source>
+      <destName>THIRD-PARTY.txt</destName>
     </file>
   </files>
-
-  <dependencySets>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-      <excludes>
-        <exclude>dev.rangefence:rangefence-cli</exclude>
-      </excludes>
-    </dependencySet>
-  </dependencySets>
-
-  <fileSets>
-    <fileSet>
-      <directory>${project.basedir}/../bin</directory>
-      <outputDirectory>bin</outputDirectory>
-      <fileMode>0755</fileMode>
-      <includes>
-        <include>rangefence</include>
-        <include>jdk.sh</include>
-      </includes>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../servers/launcher/src/main/resources/dev/rangefence/launcher/jvm</directory>
-      <outputDirectory>conf/jvm</outputDirectory>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/..</directory>
-      <outputDirectory>.</outputDirectory>
-      <includes>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
-        <include>conf/**</include>
-        <include>deploy/Dockerfile</include>
-        <include>deploy/chart/**</include>
-        <include>docs/**</include>
-        <include>examples/**</include>
-        <include>journal/**</include>
-        <include>libraries/node/**</include>
-        <include>libraries/python/**</include>
-      </includes>
-      <excludes>
-        <exclude>**/target/**</exclude>
-        <exclude>**/node_modules/**</exclude>
-        <exclude>libraries/node/dist/**</exclude>
-      </excludes>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../common/wire/target/reports/apidocs</directory>
-      <outputDirectory>javadoc/wire</outputDirectory>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../libraries/client/target/reports/apidocs</directory>
-      <outputDirectory>javadoc/client</outputDirectory>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../libraries/decoder/target/reports/apidocs</directory>
-      <outputDirectory>javadoc/decoder</outputDirectory>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../libraries/linked/target/reports/apidocs</directory>
-      <outputDirectory>javadoc/linked</outputDirectory>
-    </fileSet>
-  </fileSets>
 </assembly>

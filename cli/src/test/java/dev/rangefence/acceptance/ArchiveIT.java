@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -52,6 +54,66 @@ class ArchiveIT {
   }
 
   @Test
+  void theArchiveIsSmallAndHoldsNoToolJournalOrTest() throws IOException {
+    Path archive = Path.of(System.getProperty("rangefence.archive"));
+
+    assertThat(Files.size(archive)).isLessThan(60_000_000);
+    assertThat(Cli.of("tar").ok("-tzf", archive).out().lines())
+        .noneMatch(name -> name.matches(".*/(journal/|tests?/|rangefence-tools|jedis|lettuce).*"));
+    assertThat(cli.run("bench", "catalog").err()).contains("rangefence-tools");
+  }
+
+  @Test
+  void rocksDbComesForLinuxOnTwoProcessors() throws IOException {
+    try (JarFile jar = new JarFile(jarsOf(home, "rocksdbjni-.*").getFirst().toFile())) {
+      assertThat(jar.stream().map(JarEntry::getName).filter(name -> name.startsWith("lib")))
+          .containsExactlyInAnyOrder("librocksdbjni-linux64.so", "librocksdbjni-linux-aarch64.so");
+    }
+  }
+
+  @Test
+  void theArchiveHasEachJarThatAServerNamesAndANoticeOfEach() throws IOException {
+    assertThat(classPathOf(home, "rangefence-server")).isNotEmpty().allMatch(Files::exists);
+    assertNoticesAreWhole(home);
+  }
+
+  @Test
+  void theArchiveOfTheToolsRunsBenchAndVerify() throws IOException {
+    Cli.of("tar")
+        .ok("-xzf", System.getProperty("rangefence.tools"), "-C", folder, "--strip-components=1");
+    Cli tools = Cli.of(folder.resolve("bin/rangefence"));
+
+    assertThat(classPathOf(folder, "rangefence-tools")).isNotEmpty().allMatch(Files::exists);
+    assertThat(tools.ok("--help").out()).contains("bench", "verify");
+    assertThat(tools.ok("verify", "--help").out()).contains("--seed");
+    assertNoticesAreWhole(folder);
+  }
+
+  private static void assertNoticesAreWhole(Path installation) throws IOException {
+    String notices = Files.readString(installation.resolve("THIRD-PARTY.txt"));
+    assertThat(jarsOf(installation, "(?!rangefence).*\\.jar"))
+        .isNotEmpty()
+        .map(jar -> jar.getFileName().toString().replaceFirst("-\\d.*", ""))
+        .allMatch(artifact -> notices.contains(":" + artifact + ":"));
+  }
+
+  /** The JVM passes over a missing one in silence. */
+  private static List<Path> classPathOf(Path installation, String artifact) throws IOException {
+    String name = artifact + "-" + System.getProperty("rangefence.version") + ".jar";
+    Path file = installation.resolve("lib").resolve(name);
+    try (JarFile jar = new JarFile(file.toFile())) {
+      String names = jar.getManifest().getMainAttributes().getValue("Class-Path");
+      return Stream.of(names.split(" ", -1)).map(file::resolveSibling).toList();
+    }
+  }
+
+  private static List<Path> jarsOf(Path installation, String names) throws IOException {
+    try (Stream<Path> jars = Files.list(installation.resolve("lib"))) {
+      return jars.filter(jar -> jar.getFileName().toString().matches(names)).toList();
+    }
+  }
+
+  @Test
   void theExampleNeedsOnlyTheClientAndJava17() throws IOException {
     Cli local = cli.with("RANGEFENCE_DIR", folder.resolve("cluster"));
     local.ok("cluster", "up", "--port", ports.port(0));
@@ -83,12 +145,9 @@ class ArchiveIT {
   }
 
   private static String clientJars() throws IOException {
-    try (Stream<Path> jars = Files.list(home.resolve("lib"))) {
-      String wanted = "(rangefence-(client|wire)|netty|hash4j|lz4-java|jspecify)-.*";
-      return jars.filter(jar -> jar.getFileName().toString().matches(wanted))
-          .map(Path::toString)
-          .collect(joining(File.pathSeparator));
-    }
+    return jarsOf(home, "(rangefence-(client|wire)|netty|hash4j|lz4-java|jspecify)-.*").stream()
+        .map(Path::toString)
+        .collect(joining(File.pathSeparator));
   }
 
   /** The steps of docs/deployment.md, with loopback for each machine. */
