@@ -144,68 +144,29 @@ def test_a_pod_without_a_disk_is_replaced_though_it_never_ends(release: Release,
     until(lambda: release.get("pods", role).keys() > before.keys())
 
 
-def of_last_chart(plane: ControlPlane) -> Release:
-    release = Release(plane)
-    release.helm("install", chart=Path(os.environ["LAST_RELEASE"]) / "deploy/chart")
-    release.start_pods(PODS)
-    return release
-
-
-def test_a_rollback_works_in_the_middle_of_the_roll(plane: ControlPlane) -> None:
-    release = of_last_chart(plane)
-    finish(release, release.roll())
-    release.helm("upgrade", "--reuse-values")
-    until(lambda: len(release.get("pods", "cache")) == 6)
-    roll = release.roll()
-    until(lambda: "2 former ones are left" in release.output_of_roll())
-    roll.kill()
-    # Helm 3 takes from a live object whatever the later manifest has and the earlier lacks.
-    manifest = release.call("helm", "get", "manifest", "shop")
-
-    release.call("helm", "rollback", "shop", "1")
-    finish(release, release.roll(), controller=2, storage=2, cache=2, gateway=1)
-
-    assert release.get("pods", "cache").keys() == {f"shop-cache-{n}" for n in range(3)}
-    assert "updateStrategy" not in manifest
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the sets that Helm kept are not in its manifest"
-)
-def test_helm_3_could_roll_back_before_the_roll(plane: ControlPlane) -> None:
-    """It fails at a live object that the earlier manifest has and the later one lacks."""
-    release = of_last_chart(plane)
-    finish(release, release.roll())
-    release.helm("upgrade", "--reuse-values")
-
-    def live_objects_of(revision: int) -> set[str]:
-        manifest = release.call("helm", "get", "manifest", "shop", f"--revision={revision}")
-        words = "get", "-f", "-", "--ignore-not-found", "-o", "name"
-        return set(release.call("kubectl", *words, text=manifest).split())
-
-    assert live_objects_of(1) <= live_objects_of(2)
-
-
 def test_the_last_chart_gives_way_and_returns_one_pod_at_a_time(plane: ControlPlane) -> None:
-    release = of_last_chart(plane)
-    upgrade = "upgrade", "--reuse-values", "--set=controller.image=next"
-    with pytest.raises(ValueError, match="First run `deploy/roll"):
-        release.helm(*upgrade)
+    release = Release(plane)
+    last = Path(os.environ["LAST_RELEASE"]) / "deploy/chart"
+    release.helm("install", "--set=image=first", chart=last)
+    release.start_pods(PODS)
 
-    finish(release, release.roll(), controller=3, storage=3, cache=3, gateway=2)
-    release.helm(*upgrade)
-    roll = release.roll()
-    finish(release, roll, controller=2, storage=2, cache=2, gateway=1)
-
-    assert images(release, "controller") == ["next"] * 3
-    assert release.get("statefulsets").keys() == {"shop-controller", "shop-storage"}
+    release.helm("upgrade", "--reuse-values", "--set=image=next")
+    finish(release, release.roll(), controller=2, storage=2, cache=2, gateway=1)
+    assert images(release, "controller") + images(release, "storage") == ["next"] * 6
 
     release.call("helm", "rollback", "shop", "1")
-    assert release.get("deployments").keys() == {"shop-cache", "shop-gateway"}
     finish(release, release.roll(), controller=2, storage=2, cache=2, gateway=1)
-    assert not release.get("deployments")
+    assert images(release, "controller") + images(release, "storage") == ["first"] * 6
 
-    release.helm(*upgrade)
-    finish(release, release.roll(), controller=2, storage=2, cache=2, gateway=1)
     release.call("helm", "uninstall", "shop")
     assert not release.get("deployments,statefulsets")
+
+
+def test_a_chart_whose_cache_servers_are_a_stateful_set_is_not_upgraded(release: Release) -> None:
+    former = release.get("statefulsets")["shop-storage"]
+    former["metadata"] = {"name": "shop-cache"}
+    former["spec"]["replicas"] = 0
+    release.call("kubectl", "create", "-f", "-", text=json.dumps(former))
+
+    with pytest.raises(ValueError, match="First upgrade to the chart of"):
+        release.helm("upgrade", "--reuse-values")

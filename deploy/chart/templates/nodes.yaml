@@ -15,8 +15,8 @@
 {{- $fronts := and $.Values.front.enabled (eq $role "cache") }}
 {{- $labels := set (include "rangefence.labels" $ | fromYaml) "app.kubernetes.io/component" $role | toJson }}
 {{- $set := lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
-{{- if and $set (not $hasDisk) (not (dig "metadata" "annotations" "helm.sh/resource-policy" "" $set)) }}
-{{- fail (printf "this upgrade would stop all cache servers and gateways at once. First run `deploy/roll %s %s`" $.Release.Namespace $.Release.Name) }}
+{{- if and $set (not $hasDisk) }}
+{{- fail "this upgrade would stop all cache servers and gateways at once. First upgrade to the chart of 0.4.1, and run its deploy/roll" }}
 {{- end }}
 ---
 apiVersion: apps/v1
@@ -33,7 +33,7 @@ spec:
   serviceName: {{ $.Release.Name }}-nodes
   podManagementPolicy: Parallel # No node is ready until most of its peers run.
   # Kubernetes would replace a pod while another is down, so deploy/roll does it.
-  {{- if not (dig "metadata" "annotations" "rolling" "" $set) }}{{/* Or a rollback to 0.4.0 would unset it. */}}
+  {{- if not (dig "metadata" "annotations" "rolling" "" $set) }}{{/* The roll of 0.4.1 set it by hand there, and a rollback would unset it. */}}
   updateStrategy: {type: OnDelete}
   {{- end }}
   {{- else }}
