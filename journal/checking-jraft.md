@@ -74,4 +74,4 @@ These came later, and were read against the same release by a model that had not
   whole log. We change one voter at a time, so every old majority overlaps every new one, and both are safe while the leader is
   among the new voters. We first overlooked that condition.
 - Its protobuf code was generated before a fix for a denial of service. Only storage nodes and controllers may speak the
-  protocol, and `Packet` admits nine kinds of message.
+  protocol, and `Packet` admits nine kinds of message. It also [refuses one that repeats a field](bugs/jrafts-parser-takes-quadratic-memory.md).

@@ -11,14 +11,18 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.codec.MalformedException;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.List;
 
 /** One of JRaft's protobuf messages, as part of one of ours. */
@@ -26,7 +30,7 @@ record Packet(Message message) {
   static final Codec<Packet> CODEC = Codec.of(Packet::write, Packet::read);
 
   /** A message's place here is its tag on the wire. No other kind can reach JRaft. */
-  private static final List<Message> KINDS =
+  static final List<Message> KINDS =
       List.of(
           AppendEntriesRequest.getDefaultInstance(),
           AppendEntriesResponse.getDefaultInstance(),
@@ -78,9 +82,27 @@ record Packet(Message message) {
     CodedInputStream stream = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
     stream.enableAliasing(true);
     try {
+      refuseRepeats(kind.getDescriptorForType(), CodedInputStream.newInstance(bytes));
       return new Packet(kind.getParserForType().parseFrom(stream));
     } catch (IOException e) {
       throw new MalformedException("it is no " + kind.getClass().getSimpleName(), e);
+    }
+  }
+
+  /**
+   * JRaft's generated parser copies an embedded message each time that it comes again, which takes
+   * quadratic time and memory. No writer repeats a field that holds one value.
+   */
+  private static void refuseRepeats(Descriptor type, CodedInputStream in) throws IOException {
+    BitSet seen = new BitSet();
+    for (int tag = in.readTag(); tag != 0 && in.skipField(tag); tag = in.readTag()) {
+      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      if (field != null && !field.isRepeated()) {
+        if (seen.get(field.getIndex())) {
+          throw new IOException("it repeats " + field.getName());
+        }
+        seen.set(field.getIndex());
+      }
     }
   }
 }
