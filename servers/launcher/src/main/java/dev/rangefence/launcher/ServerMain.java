@@ -15,7 +15,10 @@ public final class ServerMain {
   private ServerMain() {}
 
   public static void main(String[] arguments) {
-    System.exit(run(List.of(arguments)));
+    int exitCode = run(List.of(arguments));
+    if (exitCode != Exit.DONE) {
+      throw Crash.with(exitCode); // A node that failed to start may have opened its disk.
+    }
   }
 
   static int run(List<String> words) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.Crash;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Failures;
 import dev.rangefence.node.DataFolder;
@@ -73,7 +74,7 @@ final class NodeProcess {
     return folders.getLast().contents();
   }
 
-  /** Returns only if the node fails to start. */
+  /** Never returns, and throws only if the node fails to start. */
   int run(Address httpAddress, NodeCommand.Starter role) {
     Role kind = host.identity().role();
     if (kind != Role.GATEWAY) {
@@ -108,8 +109,7 @@ final class NodeProcess {
             .formatted(host.name(), host.clusterName(), host.listenAddress(), httpAddress));
     int exitCode = Failures.report(host.failure().join());
     log.drain();
-    Runtime.getRuntime().halt(exitCode);
-    return exitCode;
+    throw Crash.with(exitCode);
   }
 
   private void stop(RunningNode node) {
@@ -120,6 +120,8 @@ final class NodeProcess {
       CompletableFuture.runAsync(node::close).orTimeout(CLOSE_SECONDS, SECONDS).join();
     } catch (CompletionException e) {
       warn("close", CLOSE_SECONDS, e);
+      log.drain();
+      throw Crash.with(Exit.DONE);
     }
     LOG.log(Level.INFO, "stopped");
     log.drain();
