@@ -3,9 +3,9 @@ package dev.rangefence.linked;
 import static dev.rangefence.cache.memory.Entries.NOWHERE;
 
 import dev.rangefence.cache.Cache;
-import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.reads.Hits;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.client.RangefenceClient;

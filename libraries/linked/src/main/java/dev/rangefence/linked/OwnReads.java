@@ -1,8 +1,8 @@
 package dev.rangefence.linked;
 
-import dev.rangefence.cache.keys.Decline;
-import dev.rangefence.cache.keys.Reader;
 import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.flow.Reader;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;

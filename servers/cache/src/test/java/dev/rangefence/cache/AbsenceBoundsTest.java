@@ -2,7 +2,7 @@ package dev.rangefence.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.cache.keys.Hits;
+import dev.rangefence.cache.keys.reads.Hits;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;

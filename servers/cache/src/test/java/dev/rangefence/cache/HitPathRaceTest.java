@@ -3,7 +3,7 @@ package dev.rangefence.cache;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.cache.keys.WriteGate;
+import dev.rangefence.cache.keys.flow.WriteGate;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Address;

@@ -3,7 +3,7 @@ package dev.rangefence.simulation;
 import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.cache.ClusterMember;
-import dev.rangefence.cache.keys.Hits;
+import dev.rangefence.cache.keys.reads.Hits;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.owner.Tenure;

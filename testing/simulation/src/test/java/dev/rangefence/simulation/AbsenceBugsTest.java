@@ -55,7 +55,7 @@ class AbsenceBugsTest {
     assertGranted(
         "a read beside a write",
         Mutant.replacingCalls(
-            "cache.keys.Mark", "<init>", "upTo", code -> code.lconst_1().ladd().lneg()));
+            "cache.keys.reads.Mark", "<init>", "upTo", code -> code.lconst_1().ladd().lneg()));
   }
 
   private static void assertGranted(String story, Mutant mutant) {

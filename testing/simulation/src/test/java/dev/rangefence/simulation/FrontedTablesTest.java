@@ -43,22 +43,22 @@ class FrontedTablesTest {
 
   @Test
   void aFillIsKeptDuringAnIntent() {
-    assertCaught("cache.keys.FrontedKeys$Flight", "wasProbedFree", Mutant::returnTrue);
+    assertCaught("cache.keys.fronted.FrontedKeys$Flight", "wasProbedFree", Mutant::returnTrue);
   }
 
   @Test
   void aDropSparesAFill() {
-    assertCaught("cache.keys.FrontedKeys", "voidFill", CodeBuilder::return_);
+    assertCaught("cache.keys.fronted.FrontedKeys", "voidFill", CodeBuilder::return_);
   }
 
   @Test
   void aDropRecallsNothing() {
-    assertCaught("cache.keys.FrontedKeys", "recall", PlantedBugsTest::returnDone);
+    assertCaught("cache.keys.fronted.FrontedKeys", "recall", PlantedBugsTest::returnDone);
   }
 
   @Test
   void anEntryOutlivesItsGeneration() {
-    assertCaught("cache.keys.Fronting", "label", code -> code.lload(0).lreturn());
+    assertCaught("cache.keys.fronted.Fronting", "label", code -> code.lload(0).lreturn());
   }
 
   @Test
@@ -69,7 +69,8 @@ class FrontedTablesTest {
   @Test
   void aHandOverDoesNotCountADrop() throws IOException {
     assertCaughtBy(
-        "moves", new Mutant("cache.keys.FrontedKeys", "tellHandOvers", CodeBuilder::return_));
+        "moves",
+        new Mutant("cache.keys.fronted.FrontedKeys", "tellHandOvers", CodeBuilder::return_));
   }
 
   @Test
@@ -94,12 +95,14 @@ class FrontedTablesTest {
 
   @Test
   void aValueIsKeptThatTheStandbyLacks() throws IOException {
-    assertCaughtBy("loss", new Mutant("cache.keys.Unreplicated", "admit", Mutant::returnTrue));
+    assertCaughtBy(
+        "loss", new Mutant("cache.keys.fronted.Unreplicated", "admit", Mutant::returnTrue));
   }
 
   @Test
   void aValueIsJudgedByThePositionOfTheOneBeforeIt() throws IOException {
-    assertCaughtBy("loss", new Mutant("cache.keys.Unreplicated", "forget", CodeBuilder::return_));
+    assertCaughtBy(
+        "loss", new Mutant("cache.keys.fronted.Unreplicated", "forget", CodeBuilder::return_));
   }
 
   private static void assertCaughtBy(String story, Mutant mutant) throws IOException {

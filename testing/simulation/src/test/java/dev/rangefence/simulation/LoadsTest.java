@@ -32,7 +32,7 @@ class LoadsTest {
   void withLoadersLetWriteAfterTheOpeningADeletedKeyComesBack() {
     assertCaught(
         "DELETES_LAST",
-        new Mutant("cache.keys.ClaimedWrite", "outlivesLoading", Mutant::returnFalse));
+        new Mutant("cache.keys.writes.ClaimedWrite", "outlivesLoading", Mutant::returnFalse));
   }
 
   @Test

@@ -49,8 +49,8 @@ public final class OwnOutcomesTest {
   @ParameterizedTest
   @CsvSource({
     "simulation.SimDatabaseStore, forbidsAny, Committed",
-    "cache.keys.ClaimedWrite, hidesAPut, Committed",
-    "cache.keys.Commit, mayBeAnothersFault, Refused"
+    "cache.keys.writes.ClaimedWrite, hidesAPut, Committed",
+    "cache.keys.writes.Commit, mayBeAnothersFault, Refused"
   })
   void notSoWithAPlantedBug(String type, String method, String wrongOutcome) {
     Mutant mutant = new Mutant(type, method, Mutant::returnFalse);

@@ -50,7 +50,7 @@ class PlantedBugsTest {
   void withDeadlinesIgnoredAStalledWriteUndoesALaterOne() {
     assertCaught(
         "had ended undid",
-        new Mutant("cache.keys.PendingWrite", "hasExpired", Mutant::returnFalse));
+        new Mutant("cache.keys.writes.PendingWrite", "hasExpired", Mutant::returnFalse));
   }
 
   @Test
@@ -96,12 +96,14 @@ class PlantedBugsTest {
 
   @Test
   void withFillsAllowedToOverlapWritesAHitIsStale() {
-    assertCaught("HITS_ARE_FRESH", new Mutant("cache.keys.Fill", "overlap", CodeBuilder::return_));
+    assertCaught(
+        "HITS_ARE_FRESH", new Mutant("cache.keys.reads.Fill", "overlap", CodeBuilder::return_));
   }
 
   @Test
   void withAQuestionSharedAfterItLeftAReaderOfAMarkedKeyIsStale() {
-    assertCaught("ONE_INSTANT", new Mutant("cache.keys.Mark", "mayShare", Mutant::returnTrue));
+    assertCaught(
+        "ONE_INSTANT", new Mutant("cache.keys.reads.Mark", "mayShare", Mutant::returnTrue));
   }
 
   @Test
@@ -111,43 +113,46 @@ class PlantedBugsTest {
 
   @Test
   void withAValueBeingWrittenGivenItsPredecessorsAgeAReadIsTorn() {
-    assertCaught("ONE_INSTANT", new Mutant("cache.keys.Mark", "isNext", Mutant::returnFalse));
+    assertCaught("ONE_INSTANT", new Mutant("cache.keys.reads.Mark", "isNext", Mutant::returnFalse));
   }
 
   @Test
   void withHintsAndEarlierTenuresEntriesTrustedAHitIsStale() {
-    assertCaught("HITS_ARE_FRESH", new Mutant("cache.keys.Hits", "belongsTo", Mutant::returnTrue));
+    assertCaught(
+        "HITS_ARE_FRESH", new Mutant("cache.keys.reads.Hits", "belongsTo", Mutant::returnTrue));
   }
 
   @Test
   void withTheLastOwnersWritesUnnamedAHandedOverEntryIsStale() {
     assertCaught(
         "HITS_ARE_FRESH",
-        new Mutant("cache.keys.Arrival", "wasWrittenBySender", Mutant::returnFalse));
+        new Mutant("cache.keys.handover.Arrival", "wasWrittenBySender", Mutant::returnFalse));
   }
 
   @Test
   void withEveryHintTakenForTheLastOwnersAHandedOverEntryIsStale() {
     assertCaught(
-        "HITS_ARE_FRESH", new Mutant("cache.keys.Arrival", "isOfLastTenure", Mutant::returnTrue));
+        "HITS_ARE_FRESH",
+        new Mutant("cache.keys.handover.Arrival", "isOfLastTenure", Mutant::returnTrue));
   }
 
   @Test
   void withAHandedOverKeySetLeftEmptyAKeyThatExistsIsNotFound() {
     assertCaught(
-        "HITS_ARE_FRESH", new Mutant("cache.keys.KeySet", "inherit", CodeBuilder::return_));
+        "HITS_ARE_FRESH", new Mutant("cache.keys.reads.KeySet", "inherit", CodeBuilder::return_));
   }
 
   @Test
   void withABackupsCopyTakenAsConfirmedAClientReadsAStaleValue() {
     assertCaught(
-        "HISTORY", new Mutant("cache.keys.BackupReads", "isConfirmed", Mutant::returnTrue));
+        "HISTORY", new Mutant("cache.keys.reads.BackupReads", "isConfirmed", Mutant::returnTrue));
   }
 
   @Test
   void withWritesLeftOutOfTheKeySetsAKeyThatExistsIsNotFound() {
     assertCaught(
-        "HITS_ARE_FRESH", new Mutant("cache.keys.KeySetLoader", "willWrite", CodeBuilder::return_));
+        "HITS_ARE_FRESH",
+        new Mutant("cache.keys.reads.KeySetLoader", "willWrite", CodeBuilder::return_));
   }
 
   @Test
@@ -221,22 +226,26 @@ class PlantedBugsTest {
   @Test
   void withMarksIgnoredAListingIsStale() {
     assertCaught(
-        "ONE_INSTANT", new Mutant("cache.keys.Listings", "hasMarkedKey", Mutant::returnFalse));
+        "ONE_INSTANT",
+        new Mutant("cache.keys.listings.Listings", "hasMarkedKey", Mutant::returnFalse));
   }
 
   @Test
   void withNoRecallOfAPrefixAClientReadsAStalePage() {
-    assertCaughtInPages(new Mutant("cache.keys.PrefixLeases", "recall", CodeBuilder::return_));
+    assertCaughtInPages(
+        new Mutant("cache.keys.listings.PrefixLeases", "recall", CodeBuilder::return_));
   }
 
   @Test
   void withAnOfferBesideAClaimAClientReadsAStalePage() {
-    assertCaughtInPages(new Mutant("cache.keys.Claims", "anyChangesUnder", Mutant::returnFalse));
+    assertCaughtInPages(
+        new Mutant("cache.keys.writes.Claims", "anyChangesUnder", Mutant::returnFalse));
   }
 
   @Test
   void withAnOfferThatOutlastsARecallAClientReadsAStalePage() {
-    assertCaughtInPages(new Mutant("cache.keys.PrefixLeases", "isUnrecalled", Mutant::returnTrue));
+    assertCaughtInPages(
+        new Mutant("cache.keys.listings.PrefixLeases", "isUnrecalled", Mutant::returnTrue));
   }
 
   @Test
@@ -261,14 +270,15 @@ class PlantedBugsTest {
   @Test
   void withWritesFreeToPassAPrefixCheckItIsVoidByItsCommit() {
     assertCaught(
-        "WHOLE_BATCH", new Mutant("cache.keys.Claims$Search", "findsAbove", Mutant::returnFalse));
+        "WHOLE_BATCH",
+        new Mutant("cache.keys.writes.Claims$Search", "findsAbove", Mutant::returnFalse));
   }
 
   @Test
   void withWritesOfOtherKeysTakenIntoACommitAnAcknowledgedBatchIsLost() {
     assertCaught(
         "WHOLE_BATCH",
-        new Mutant("cache.keys.Claims$Claim", "changesTheSameAs", Mutant::returnTrue));
+        new Mutant("cache.keys.writes.Claims$Claim", "changesTheSameAs", Mutant::returnTrue));
   }
 
   static void returnDone(CodeBuilder code) {

@@ -39,7 +39,10 @@ class SteadyStateTest {
         "writes of one tag",
         45,
         Mutant.replacingCalls(
-            "cache.keys.WriteWindow", "send", "getAsLong", code -> code.pop().loadConstant(-1L)));
+            "cache.keys.flow.WriteWindow",
+            "send",
+            "getAsLong",
+            code -> code.pop().loadConstant(-1L)));
   }
 
   @Test
@@ -47,7 +50,7 @@ class SteadyStateTest {
     assertCaught(
         "checked batches",
         1,
-        new Mutant("cache.keys.ClaimedWrite", "awaitChecks", CodeBuilder::return_));
+        new Mutant("cache.keys.writes.ClaimedWrite", "awaitChecks", CodeBuilder::return_));
   }
 
   /** Tries a few seeds at a time, and stops at a find, since each takes seconds. */

@@ -2,9 +2,9 @@ package dev.rangefence.cache.front;
 
 import dev.rangefence.cache.front.DropMessage.Drop;
 import dev.rangefence.cache.front.DropMessage.Dropped;
-import dev.rangefence.cache.keys.Fronting;
-import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.flow.Futures;
+import dev.rangefence.cache.keys.fronted.Fronting;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Affiliation;

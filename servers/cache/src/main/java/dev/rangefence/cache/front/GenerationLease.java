@@ -1,8 +1,8 @@
 package dev.rangefence.cache.front;
 
-import dev.rangefence.cache.keys.Decline;
-import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.flow.Futures;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.core.Interval;

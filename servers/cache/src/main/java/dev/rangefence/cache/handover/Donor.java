@@ -1,11 +1,11 @@
 package dev.rangefence.cache.handover;
 
-import dev.rangefence.cache.keys.Ages;
-import dev.rangefence.cache.keys.Futures;
-import dev.rangefence.cache.keys.Hint;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
-import dev.rangefence.cache.keys.WriteLog;
+import dev.rangefence.cache.keys.flow.Futures;
+import dev.rangefence.cache.keys.handover.Hint;
+import dev.rangefence.cache.keys.handover.WriteLog;
+import dev.rangefence.cache.keys.reads.Ages;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.lease.Claim;

@@ -1,7 +1,7 @@
 package dev.rangefence.cache.handover;
 
-import dev.rangefence.cache.keys.Hint;
-import dev.rangefence.cache.keys.KnownHashes;
+import dev.rangefence.cache.keys.handover.Hint;
+import dev.rangefence.cache.keys.reads.KnownHashes;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;

@@ -1,10 +1,10 @@
 package dev.rangefence.cache.handover;
 
-import dev.rangefence.cache.keys.Arrival;
-import dev.rangefence.cache.keys.Futures;
-import dev.rangefence.cache.keys.Hint;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.flow.Futures;
+import dev.rangefence.cache.keys.handover.Arrival;
+import dev.rangefence.cache.keys.handover.Hint;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Tenure;

@@ -1,5 +1,26 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.flow.LoopDelay;
+import dev.rangefence.cache.keys.flow.ReadQueues;
+import dev.rangefence.cache.keys.flow.ReadWindows;
+import dev.rangefence.cache.keys.flow.Reader;
+import dev.rangefence.cache.keys.flow.StorageSilence;
+import dev.rangefence.cache.keys.flow.WriteWindow;
+import dev.rangefence.cache.keys.fronted.FrontedKeys;
+import dev.rangefence.cache.keys.fronted.Fronting;
+import dev.rangefence.cache.keys.handover.Hints;
+import dev.rangefence.cache.keys.handover.Transfers;
+import dev.rangefence.cache.keys.listings.ListingMemory;
+import dev.rangefence.cache.keys.listings.Listings;
+import dev.rangefence.cache.keys.reads.BackupReads;
+import dev.rangefence.cache.keys.reads.KeySetLoader;
+import dev.rangefence.cache.keys.reads.KeyState;
+import dev.rangefence.cache.keys.reads.Overlaps;
+import dev.rangefence.cache.keys.reads.RecentWrites;
+import dev.rangefence.cache.keys.reads.Sightings;
+import dev.rangefence.cache.keys.writes.Claims;
+import dev.rangefence.cache.keys.writes.Writes;
 import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.memory.Entries;
@@ -22,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * The keys of one loop, and the parts that serve them. A miss goes to the key's {@link KeyState} if
  * the server is serving that key, and to storage if not (C2). On that loop only.
  */
-final class Shard {
+public final class Shard {
   private final Shared shared;
   private final Loop loop;
   private final LoopDelay delay;
@@ -71,7 +92,7 @@ final class Shard {
     this.listings = new Listings(this, listingMemory);
   }
 
-  void read(Key key, Reader reader) {
+  public void read(Key key, Reader reader) {
     if (closed) {
       reader.declined(Decline.UNAVAILABLE);
       return;
@@ -103,7 +124,7 @@ final class Shard {
     listings.tenureEnded(interval);
   }
 
-  List<Key> markedKeysIn(Interval interval) {
+  public List<Key> markedKeysIn(Interval interval) {
     return states.values().stream()
         .filter(state -> state.isMarked() && interval.contains(state.key().position()))
         .map(KeyState::key)
@@ -111,7 +132,7 @@ final class Shard {
   }
 
   /** A state of an earlier tenure is dropped from the table, and runs its course alone. */
-  KeyState stateOf(Key key, Tenure tenure) {
+  public KeyState stateOf(Key key, Tenure tenure) {
     KeyState state = states.get(key);
     if (state == null || !state.isIn(tenure)) {
       state = new KeyState(this, key, tenure);
@@ -120,38 +141,38 @@ final class Shard {
     return state;
   }
 
-  boolean isHomeOf(Key key) {
+  public boolean isHomeOf(Key key) {
     return entries().partition(entries().partitionOf(key.position())).equals(partition);
   }
 
-  boolean isBusy(Key key) {
+  public boolean isBusy(Key key) {
     return states.containsKey(key);
   }
 
-  void forget(Key key, KeyState state) {
+  public void forget(Key key, KeyState state) {
     states.remove(key, state);
   }
 
-  @Nullable Tenure unbrokenTenureAt(long position) {
+  public @Nullable Tenure unbrokenTenureAt(long position) {
     Tenure tenure = ownership().tenureAt(position);
     return !closed && tenure != null && tenure.isUnbroken(position) ? tenure : null;
   }
 
-  boolean isUnbroken(Tenure tenure, long position) {
+  public boolean isUnbroken(Tenure tenure, long position) {
     return !closed && tenure.isUnbroken(position);
   }
 
   /** The check of C1. Ask after the answer is in hand. */
-  boolean mayAnswer(Tenure tenure, long position) {
+  public boolean mayAnswer(Tenure tenure, long position) {
     return isUnbroken(tenure, position) && tenure.isLeasedAt(position);
   }
 
-  boolean isElsewhere(Key key, long routedEpoch) {
+  public boolean isElsewhere(Key key, long routedEpoch) {
     return shared.isElsewhere(key, routedEpoch);
   }
 
   /** Reports a failed read unless storage was only busy, and returns what its readers are told. */
-  Decline storageFailed(long position, @Nullable Throwable failure) {
+  public Decline storageFailed(long position, @Nullable Throwable failure) {
     Decline why = Decline.after(failure);
     if (!why.isOverload()) {
       ownership().storageFailed(position);
@@ -172,47 +193,47 @@ final class Shard {
     store.close();
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
-  Loop loop() {
+  public Loop loop() {
     return loop;
   }
 
-  LoopDelay delay() {
+  public LoopDelay delay() {
     return delay;
   }
 
-  Store store() {
+  public Store store() {
     return store;
   }
 
-  Partition partition() {
+  public Partition partition() {
     return partition;
   }
 
-  @Nullable Entry find(Key key) {
+  public @Nullable Entry find(Key key) {
     return shared.find(key);
   }
 
-  KeySetLoader keySetLoader() {
+  public KeySetLoader keySetLoader() {
     return keySetLoader;
   }
 
-  Claims claims() {
+  public Claims claims() {
     return claims;
   }
 
-  Writes writes() {
+  public Writes writes() {
     return writes;
   }
 
-  WritePauses pauses() {
+  public WritePauses pauses() {
     return shared.pauses();
   }
 
-  WriteWindow writeWindowAt(long position) {
+  public WriteWindow writeWindowAt(long position) {
     return writeWindows.computeIfAbsent(
         store.groupOf(position),
         _ -> new WriteWindow(loop.clock().nanos(), loop.clock()::wallMillis));
@@ -222,55 +243,55 @@ final class Shard {
     return fronted;
   }
 
-  Fronting fronting() {
+  public Fronting fronting() {
     return shared.fronting();
   }
 
-  Listings listings() {
+  public Listings listings() {
     return listings;
   }
 
-  RecentWrites recentWrites() {
+  public RecentWrites recentWrites() {
     return recentWrites;
   }
 
-  Sightings sightings() {
+  public Sightings sightings() {
     return sightings;
   }
 
-  Hints hints() {
+  public Hints hints() {
     return hints;
   }
 
-  ReadQueues fills() {
+  public ReadQueues fills() {
     return fills;
   }
 
-  Overlaps overlaps() {
+  public Overlaps overlaps() {
     return overlaps;
   }
 
-  Ownership ownership() {
+  public Ownership ownership() {
     return shared.ownership();
   }
 
-  Entries entries() {
+  public Entries entries() {
     return shared.entries();
   }
 
-  Transfers transfers() {
+  public Transfers transfers() {
     return shared.transfers();
   }
 
-  ReadLeases leases() {
+  public ReadLeases leases() {
     return shared.leases();
   }
 
-  Counters counters() {
+  public Counters counters() {
     return shared.counters();
   }
 
-  StorageSilence silence() {
+  public StorageSilence silence() {
     return silence;
   }
 }

@@ -1,5 +1,21 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.cache.keys.flow.AnswerFilter;
+import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.flow.HedgeBudget;
+import dev.rangefence.cache.keys.flow.LoopDelay;
+import dev.rangefence.cache.keys.flow.PageReader;
+import dev.rangefence.cache.keys.flow.QueuedWrite;
+import dev.rangefence.cache.keys.flow.ReadWindows;
+import dev.rangefence.cache.keys.flow.Reader;
+import dev.rangefence.cache.keys.flow.WriteGate;
+import dev.rangefence.cache.keys.flow.WriteWindow;
+import dev.rangefence.cache.keys.fronted.Fronting;
+import dev.rangefence.cache.keys.handover.Arrival;
+import dev.rangefence.cache.keys.handover.Hint;
+import dev.rangefence.cache.keys.listings.ListingMemory;
+import dev.rangefence.cache.keys.reads.KeySet;
+import dev.rangefence.cache.keys.writes.StorableWrites;
 import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
@@ -192,7 +208,7 @@ public final class Shards {
 
   /**
    * Tells the positions at which a miss should be turned away at once, unless it has been before
-   * (see {@link ReadWindow}). Use it right away, on {@code loop}, which is one of the server's.
+   * (see {@code ReadWindow}). Use it right away, on {@code loop}, which is one of the server's.
    */
   public LongPredicate overloadedPositions(Loop loop) {
     if (!mayBeOverloaded()) {

@@ -1,5 +1,9 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.cache.keys.fronted.Fronting;
+import dev.rangefence.cache.keys.handover.Transfers;
+import dev.rangefence.cache.keys.reads.Hits;
+import dev.rangefence.cache.keys.reads.KeySets;
 import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.memory.Entries;
@@ -47,12 +51,12 @@ public record Shared(
    * Entries#ABSENT} (C9), or {@link Entries#NOWHERE}. This is the "same tenure" of C1, so the
    * tenure is looked at last.
    */
-  long locate(Key key) {
+  public long locate(Key key) {
     return vouchFor(key.position(), key.hashCode(), Fronted.hasPrefix(key), entries.locate(key));
   }
 
   /** The same, given the {@code place} that the index has just given for the key. */
-  long vouchFor(AskTable keys, int index, long place) {
+  public long vouchFor(AskTable keys, int index, long place) {
     boolean underSql = Fronted.hasPrefix(keys.bytes(), keys.offset(index), keys.length(index));
     return vouchFor(keys.position(index), keys.hash(index), underSql, place);
   }
@@ -78,7 +82,7 @@ public record Shared(
     return entryAt(locate(key));
   }
 
-  @Nullable Entry entryAt(long place) {
+  public @Nullable Entry entryAt(long place) {
     return place == Entries.NOWHERE ? null : entries.at(place);
   }
 

@@ -1,4 +1,4 @@
-/** Hits on any thread; misses, writes and marks on each key's one loop (C1 to C9). */
+/** The way in to the keys: takes each request to its loop, and to the room that serves it. */
 @NullMarked
 package dev.rangefence.cache.keys;
 

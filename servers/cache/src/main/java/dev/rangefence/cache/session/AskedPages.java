@@ -1,7 +1,7 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.cache.keys.Decline;
-import dev.rangefence.cache.keys.PageReader;
+import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.flow.PageReader;
 import dev.rangefence.cache.session.ReadCall.Miss;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.protocol.PageRequest;

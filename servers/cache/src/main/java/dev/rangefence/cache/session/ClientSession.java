@@ -1,11 +1,11 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.cache.keys.Decline;
-import dev.rangefence.cache.keys.Futures;
-import dev.rangefence.cache.keys.LoopDelay;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
-import dev.rangefence.cache.keys.WriteGate;
+import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.flow.Futures;
+import dev.rangefence.cache.keys.flow.LoopDelay;
+import dev.rangefence.cache.keys.flow.WriteGate;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.stats.StatsGatherer;
 import dev.rangefence.core.Address;

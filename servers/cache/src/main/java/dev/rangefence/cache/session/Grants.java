@@ -1,8 +1,8 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.cache.keys.Ages;
-import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.reads.Ages;
+import dev.rangefence.cache.keys.reads.Hits;
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskTable;

@@ -2,8 +2,8 @@ package dev.rangefence.cache.session;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.rangefence.cache.keys.Ages;
-import dev.rangefence.cache.keys.Decline;
+import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.reads.Ages;
 import dev.rangefence.cache.session.ReadCall.Miss;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;

@@ -1,6 +1,6 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.cache.keys.Decline;
+import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.cache.owner.Ownership;

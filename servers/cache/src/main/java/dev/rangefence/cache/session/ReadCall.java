@@ -1,10 +1,10 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.cache.keys.Ages;
-import dev.rangefence.cache.keys.Decline;
-import dev.rangefence.cache.keys.Hits;
-import dev.rangefence.cache.keys.Reader;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.flow.Reader;
+import dev.rangefence.cache.keys.reads.Ages;
+import dev.rangefence.cache.keys.reads.Hits;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Bytes;

@@ -1,8 +1,8 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.cache.keys.Decline;
-import dev.rangefence.cache.keys.Fronting;
-import dev.rangefence.cache.keys.Futures;
+import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.flow.Futures;
+import dev.rangefence.cache.keys.fronted.Fronting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;

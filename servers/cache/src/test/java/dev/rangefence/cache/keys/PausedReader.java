@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.cache.keys.reads.KeySet;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import java.util.Arrays;
