@@ -82,15 +82,15 @@ Disk blank;
 mtype role[4];
 byte boot[4];
 byte floor[4];
-byte ayes[4];                 /* names that voted, have the last entry, or answered the claim */
+byte ayes[4];                 /* names that voted, have the last entry, or answered the bid */
 byte intact[4];               /* those of the last kind whose disks are Intact */
-byte known[4];                /* the floor that a claimant gives to those who answer */
-byte asked[4];                /* the processes that a claimant has looked at */
+byte known[4];                /* the floor that a bidder gives to those who answer */
+byte asked[4];                /* the processes that a bidder has looked at */
 byte commit[4];               /* of a leader, in its own term */
 #define admitted(p) (role[p] == Follower || role[p] == Candidate || role[p] == Leader)
 
 /* ---- Witnesses ---- */
-byte witnessed;               /* the highest position that they acknowledged */
+byte witnessed;               /* the highest point that they acknowledged */
 byte promised;
 
 byte acknowledged;            /* the entries that clients have been told of */
@@ -333,9 +333,9 @@ inline countAnswer(p, q) {
 }
 
 /*
- * Without a leader: draw a boot, get the witnesses' promise, and claim the boot as a term. The claim
- * carries a floor, which reaches the witnesses' position and the log of each peer that is asked.
- * The code also checks beforehand whether a claim can work, which only takes behaviours away.
+ * Without a leader: draw a boot, get the witnesses' promise, and bid the boot as a term. The bid
+ * carries a floor, which reaches the witnesses' point and the log of each peer that is asked.
+ * The code also checks beforehand whether a bid can work, which only takes behaviours away.
  */
 inline prepare(p, n) {
   d_step { mayDraw(p, n) -> draw(p, n); enterClaim(p, p); role[p] = Drawn }

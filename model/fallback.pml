@@ -2,7 +2,7 @@
  * One range on its way from A to B, under controllers that may fall silent towards either at any
  * step: rules M6 and M7 of docs/internals/protocol.md. B's later grants stand for those of any next owner,
  * A included: a grant that comes back to A is an offer to itself. The range is one position, so
- * a position that a leader has marked (I4) is a range with a higher guard.
+ * a position that a leader has staked (I4) is a range with a higher guard.
  *
  * Time appears as the two facts that the drift bound buys. A's promise outlasts the window that
  * began when the leader asked for that very release. The grace outlasts storage's word.

@@ -6,7 +6,7 @@
  * controllers may be put back to a copy from while the cluster was closed. If a range has moved
  * since, that copy halts, and is rebuilt as lost controllers are. Those see from
  * storage's tokens that the cluster was founded closed. Before the opening, a recovery may give up
- * the key's storage group, and keep the mark's.
+ * the key's storage group, and keep the banner's.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -16,7 +16,7 @@ mtype = { UNKNOWN, CLOSED, OPEN, NEWS, GRANT, NONE, LOADING, OPENED };
 #define NOBODY 2
 
 mtype mark = NONE;
-byte rewrites;                /* stands for the mark's version */
+byte rewrites;                /* stands for the banner's version */
 bool stored, deleted;         /* the key in storage, and whether an application has deleted it */
 
 bool closed = true;           /* the controllers' log */

@@ -581,7 +581,7 @@ end:
 }
 #endif
 
-/* ================================ Backup server (C2) ================================ */
+/* ================================ Deputy server (C2) ================================ */
 
 #ifdef BACKUP_READS
 #ifdef BUG_BACKUP_JOINS_EARLIER_READ

@@ -11,7 +11,7 @@
  * A value is the number of its write, and 0 is absence. Variants:
  *
  *   BATCHES    both keys have one owner, which answers hits in one frame and takes batches
- *   BACKUPS    a server that is not the owner may answer, from storage
+ *   DEPUTIES    a server that is not the owner may answer, from storage
  *   HINTS      an entry may become a hint, and be confirmed later, as in a move
  *   OVERLAPS   a key is read while it is marked
  *   LEASES     the client may hold a leased copy of the first key
@@ -55,7 +55,7 @@ byte pending, pendingSeen;    /* C5: the write that is out, and when storage fir
 byte warrantedUntil;          /* S8, all for the first key */
 bool blocked, releasing;
 
-/* ---- Backup: the last stamp that it saw of each key, and since when ---- */
+/* ---- Deputy: the last stamp that it saw of each key, and since when ---- */
 byte sighted[2] = 255;
 byte sightedSince[2];
 

@@ -9,7 +9,7 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.HostSettings;
 import dev.rangefence.node.NodeHost;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.util.List;
@@ -22,7 +22,7 @@ final class Rehearsal {
   private Rehearsal() {}
 
   static void main() throws IOException {
-    try (PortClaim ports = PortClaim.any(1)) {
+    try (ReservedPorts ports = ReservedPorts.any(1)) {
       Address address = Address.loopback(ports.port(0));
       Identity identity = new Identity("rehearsal", "rehearsal", Role.CACHE);
       HostSettings settings =

@@ -11,7 +11,7 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import java.net.URI;
@@ -38,7 +38,7 @@ final class AlertsIT {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  @AutoClose private final PortClaim ports = PortClaim.any(1);
+  @AutoClose private final ReservedPorts ports = ReservedPorts.any(1);
   @TempDir Path folder;
 
   @Test

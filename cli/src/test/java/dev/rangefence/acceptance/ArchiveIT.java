@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Address;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +28,7 @@ class ArchiveIT {
   private static Path home;
 
   @TempDir private Path folder;
-  @AutoClose private final PortClaim ports = PortClaim.any(50);
+  @AutoClose private final ReservedPorts ports = ReservedPorts.any(50);
   private final List<Process> nodes = new ArrayList<>();
   private final Cli cli = Cli.of(root.resolve("rangefence"));
 

@@ -7,7 +7,7 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -31,7 +31,7 @@ class BadInputIT {
               .withCount(Role.CACHE, 1)
               .withCount(Role.GATEWAY, 0));
 
-  @AutoClose private final PortClaim ports = PortClaim.any(2);
+  @AutoClose private final ReservedPorts ports = ReservedPorts.any(2);
   @TempDir private Path folder;
 
   /** A node that is started through this has ports of its own. */

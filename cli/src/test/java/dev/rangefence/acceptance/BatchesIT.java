@@ -21,7 +21,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.linked.LinkedBuilder;
 import dev.rangefence.linked.LinkedCache;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.postgres.PostgresStorage;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -64,7 +64,7 @@ final class BatchesIT {
   @Test
   void onPostgres(@TempDir Path folder) throws Exception {
     Installed.require(LocalPostgres.available(), "PostgreSQL");
-    try (PortClaim port = PortClaim.any(1);
+    try (ReservedPorts port = ReservedPorts.any(1);
         LocalPostgres postgres =
             LocalPostgres.start(folder.resolve("pg"), port.port(0), List.of())) {
       runAll(SMALL.withStore(postgres.url()));
@@ -73,7 +73,7 @@ final class BatchesIT {
 
   private void runAll(ClusterSpec spec) throws Exception {
     try (LocalCluster started = LocalCluster.temporary(spec);
-        PortClaim ports = PortClaim.any(2);
+        ReservedPorts ports = ReservedPorts.any(2);
         RangefenceClient remote = started.newClient();
         LinkedCache linked = join(started, ports.port(0))) {
       cluster = started;

@@ -20,7 +20,7 @@ import dev.rangefence.load.Contents;
 import dev.rangefence.load.Loader;
 import dev.rangefence.load.ReadBack;
 import dev.rangefence.load.Versions;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -110,7 +110,7 @@ final class ClosedClusterIT {
   @Test
   void anotherSourceIsRefusedAndALinkedServerAnswersNothingUntilItOpens() {
     try (RangefenceClient stalled = loadAda("an earlier file");
-        PortClaim port = PortClaim.any(1);
+        ReservedPorts port = ReservedPorts.any(1);
         LinkedCache app =
             LinkedCache.builder("app", "127.0.0.1:" + port.port(0))
                 .join(cluster.addresses(Role.CONTROLLER).getFirst().toString())) {
@@ -189,7 +189,7 @@ final class ClosedClusterIT {
     try (RangefenceClient own = loadAda(GRANTS_NAME);
         RangefenceClient late = cluster.clientBuilder().name(Loading.CLIENT_NAME).build()) {
       Loader loader = new Loader(cluster.admin(), own, GRANTS_NAME, 1);
-      loader.claim(0, "").join();
+      loader.begin(0, "").join();
       loader
           .seal(0, "", new Versions(), () -> CompletableFuture.completedFuture(new Versions()))
           .join();
@@ -207,7 +207,7 @@ final class ClosedClusterIT {
       Contents written = new Contents();
       written.add(ADA, EDITOR);
       Loader loader = new Loader(cluster.admin(), client, "a file", 1);
-      loader.claim(0, "").join();
+      loader.begin(0, "").join();
       Versions versions = new Versions();
       versions.add(client.get(ADA).version());
 
@@ -224,7 +224,7 @@ final class ClosedClusterIT {
           .join();
 
       assertThat(loader.openIfWhole().join()).containsExactly(0);
-      client.deleteAsync(Loading.MARKS.getLast()).join();
+      client.deleteAsync(Loading.BANNERS.getLast()).join();
       assertThatThrownBy(loader.openIfWhole()::join).hasMessageContaining("lost");
       cli.run("get", "ada").fails(3, "closed");
     }

@@ -16,7 +16,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.linked.LinkedCache;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ final class CompressionIT {
   @Test
   void onPostgres(@TempDir Path folder) throws Exception {
     Installed.require(LocalPostgres.available(), "PostgreSQL");
-    try (PortClaim port = PortClaim.any(1);
+    try (ReservedPorts port = ReservedPorts.any(1);
         LocalPostgres postgres =
             LocalPostgres.start(folder.resolve("pg"), port.port(0), List.of())) {
       readInEveryWay(SMALL.withStore(postgres.url()));
@@ -80,7 +80,7 @@ final class CompressionIT {
   }
 
   private static void readInPlace(LocalCluster cluster) {
-    try (PortClaim port = PortClaim.any(1);
+    try (ReservedPorts port = ReservedPorts.any(1);
         LinkedCache app = BatchesIT.join(cluster, port.port(0))) {
       AdminClient admin = cluster.admin();
       BooleanSupplier moved =

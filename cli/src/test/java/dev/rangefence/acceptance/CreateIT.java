@@ -6,7 +6,7 @@ import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
@@ -56,8 +56,8 @@ class CreateIT {
   @Test
   void anEmptyDatabaseGetsAClusterOnlyOnTheWord() throws IOException {
     Installed.require(LocalPostgres.available(), "PostgreSQL");
-    try (PortClaim claim = PortClaim.any(1);
-        LocalPostgres postgres = LocalPostgres.start(folder, claim.port(0), List.of());
+    try (ReservedPorts reserved = ReservedPorts.any(1);
+        LocalPostgres postgres = LocalPostgres.start(folder, reserved.port(0), List.of());
         LocalCluster cluster = LocalCluster.temporary(SMALL.withStore(postgres.url()))) {
       Cli cli = Cli.on(cluster);
       cli.ok("put", "acl:ada", "denied");

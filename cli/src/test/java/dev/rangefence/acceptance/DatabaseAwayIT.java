@@ -7,7 +7,7 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.nio.file.Path;
@@ -25,8 +25,9 @@ final class DatabaseAwayIT {
             .withCount(Role.CONTROLLER, 1)
             .withCount(Role.CACHE, 1)
             .withCount(Role.GATEWAY, 0);
-    try (PortClaim claim = PortClaim.any(1);
-        LocalPostgres first = LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of());
+    try (ReservedPorts reserved = ReservedPorts.any(1);
+        LocalPostgres first =
+            LocalPostgres.start(folder.resolve("pg"), reserved.port(0), List.of());
         LocalCluster cluster = LocalCluster.temporary(spec.withStore(first.url()))) {
       Cli.on(cluster).ok("put", "door", "granted");
       cluster.down();
@@ -38,7 +39,8 @@ final class DatabaseAwayIT {
           Duration.ofMinutes(1), () -> !controller.isRunning() || saysItWaits(controller));
       assertThat(controller).matches(DatabaseAwayIT::saysItWaits);
 
-      try (LocalPostgres _ = LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of())) {
+      try (LocalPostgres _ =
+          LocalPostgres.start(folder.resolve("pg"), reserved.port(0), List.of())) {
         cluster.nodes().forEach(LocalNode::awaitReady);
         assertThat(Cli.on(cluster).ok("get", "door", "--timeout", "60s").out())
             .isEqualTo("granted");

@@ -7,7 +7,7 @@ import dev.rangefence.cluster.Keyring;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,7 +71,7 @@ class FrameworksIT {
 
   @Test
   void aLinkedServerTakesRangesAndServesThem() throws IOException {
-    try (PortClaim port = PortClaim.any(1)) {
+    try (ReservedPorts port = ReservedPorts.any(1)) {
       Cli.Result result =
           JAVA.ok(
               "--class-path=" + classPathOf("linked"),

@@ -13,7 +13,7 @@ import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.linked.LinkedCache;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.time.Duration;
@@ -85,7 +85,7 @@ class FrontIT {
         // Nodes take a moment to hear of a user.
         Eventually.passes(() -> user.run(add).fails(Exit.REFUSED, why));
         assertThat(cli.ok("front", "status").out()).contains("no table is fronted");
-        cli.run("get", Fronted.MARK).exits(Exit.NO);
+        cli.run("get", Fronted.RESERVATION).exits(Exit.NO);
         assertThat(cluster.admin().fronts().join()).isFalse();
       }
 
@@ -101,7 +101,7 @@ class FrontIT {
     Object[] add = {"front", "add", "t", "--table", "t", "--by", "id", "--columns", "id,\"a,b\""};
     Key key = Key.of("sql/t/7");
     try (RangefenceClient client = cluster.newClient();
-        PortClaim ports = PortClaim.any(1)) {
+        ReservedPorts ports = ReservedPorts.any(1)) {
       cli.ok("put", key, "stored");
       cli.run(add).fails(Exit.REFUSED, "would hide the keys stored under sql/, such as 'sql/t/7'");
       assertThat(client.get(key).value().toUtf8()).isEqualTo("stored");
@@ -113,7 +113,7 @@ class FrontIT {
       assertThat(client.stats().local()).as("no such absence is leased").isEqualTo(leasedBefore);
 
       cli.ok(add);
-      assertThat(client.get(Fronted.MARK).found()).isTrue();
+      assertThat(client.get(Fronted.RESERVATION).found()).isTrue();
 
       assertThatThrownBy(() -> client.get(key)).hasMessageContaining("lacks --front");
       try (LinkedCache linked =

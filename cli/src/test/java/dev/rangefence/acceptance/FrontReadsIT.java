@@ -247,7 +247,7 @@ class FrontReadsIT {
         queued.exec();
         assertThatThrownBy(exists::get).hasMessageContaining("no rows");
       }
-      assertThat(redis.exists("none", Fronted.MARK.toUtf8())).isOne();
+      assertThat(redis.exists("none", Fronted.RESERVATION.toUtf8())).isOne();
     }
   }
 

@@ -14,7 +14,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.linked.LinkedBuilder;
 import dev.rangefence.linked.LinkedCache;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,7 +37,7 @@ final class LinkedClusterIdIT {
     try (LocalCluster ours = LocalCluster.temporary("same", SPEC);
         LocalCluster stranger = LocalCluster.temporary("same", SPEC);
         RangefenceClient client = ours.newClient();
-        PortClaim port = PortClaim.any(2)) {
+        ReservedPorts port = ReservedPorts.any(2)) {
       client.put(BAN, Bytes.utf8("ada"));
       String tied =
           stranger.addresses(Role.CACHE).getFirst() + "," + ours.addresses(Role.CACHE).getFirst();
@@ -62,7 +62,7 @@ final class LinkedClusterIdIT {
   @Test
   void withOnlyClusterIdItDoesNotServeAClusterThatIsCreatedAnew() throws Exception {
     try (LocalCluster cluster = LocalCluster.temporary(SPEC);
-        PortClaim port = PortClaim.any(1);
+        ReservedPorts port = ReservedPorts.any(1);
         LinkedCache app = joinOnly(cluster, port)) {
       assertThat(Waiting.until(PATIENCE, () -> takesTheKey(cluster))).isTrue();
       app.put(BAN, Bytes.utf8("ada"));
@@ -82,7 +82,7 @@ final class LinkedClusterIdIT {
     }
   }
 
-  private static LinkedCache joinOnly(LocalCluster cluster, PortClaim port) {
+  private static LinkedCache joinOnly(LocalCluster cluster, ReservedPorts port) {
     String id = cluster.access().clusterId().orElseThrow();
     return LinkedCache.builder("app", "127.0.0.1:" + port.port(0))
         .client(client -> client.onlyClusterId(id))

@@ -8,7 +8,7 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.linked.Health;
 import dev.rangefence.linked.LinkedCache;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +24,7 @@ final class LinkedDrainIT {
     return LocalCluster.temporary(one);
   }
 
-  static LinkedCache join(LocalCluster cluster, PortClaim ports) {
+  static LinkedCache join(LocalCluster cluster, ReservedPorts ports) {
     LinkedCache app =
         LinkedCache.builder("app", "127.0.0.1:" + ports.port(0))
             .join(cluster.addresses(Role.CACHE).getFirst().toString());
@@ -40,7 +40,7 @@ final class LinkedDrainIT {
   @Test
   void aNameThatTwoNodesShareIsRefused() {
     try (LocalCluster cluster = smallCluster();
-        PortClaim ports = PortClaim.any(2);
+        ReservedPorts ports = ReservedPorts.any(2);
         LinkedCache twin =
             LinkedCache.builder("storage-1", "127.0.0.1:" + ports.port(0))
                 .join(cluster.addresses(Role.CACHE).getFirst().toString())) {
@@ -55,7 +55,7 @@ final class LinkedDrainIT {
   @Test
   void aDrainsCallbackRunsOnNoThreadThatCloseWaitsFor() {
     try (LocalCluster cluster = smallCluster();
-        PortClaim ports = PortClaim.any(2);
+        ReservedPorts ports = ReservedPorts.any(2);
         LinkedCache app = join(cluster, ports)) {
       Thread closer =
           app.drain()

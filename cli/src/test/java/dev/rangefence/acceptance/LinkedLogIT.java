@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.Key;
 import dev.rangefence.linked.LinkedCache;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.Socket;
@@ -28,7 +28,7 @@ final class LinkedLogIT {
     CompletableFuture<String> stuck = new CompletableFuture<>();
     CompletableFuture<Boolean> freed = new CompletableFuture<>();
     try (LocalCluster cluster = LinkedDrainIT.smallCluster();
-        PortClaim ports = PortClaim.any(2);
+        ReservedPorts ports = ReservedPorts.any(2);
         LinkedCache app = LinkedDrainIT.join(cluster, ports);
         Socket browser = new Socket("127.0.0.1", ports.port(0))) {
       System.setErr(

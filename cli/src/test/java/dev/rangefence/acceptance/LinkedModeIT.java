@@ -21,7 +21,7 @@ import dev.rangefence.linked.Health;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.linked.Values;
 import dev.rangefence.net.Loops;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.node.StartupException;
 import dev.rangefence.protocol.CacheStats.Count;
 import java.io.IOException;
@@ -54,7 +54,7 @@ final class LinkedModeIT {
       "../examples/permission-service/src/main/java/example/PermissionService.java";
 
   private static LocalCluster cluster;
-  private static PortClaim ports;
+  private static ReservedPorts ports;
 
   @BeforeAll
   static void startCluster() {
@@ -66,7 +66,7 @@ final class LinkedModeIT {
                 .withCount(Role.CACHE, 1)
                 .withCount(Role.GATEWAY, 0));
     cluster.admin().setSharder(false).join();
-    ports = PortClaim.any(16);
+    ports = ReservedPorts.any(16);
   }
 
   @AfterAll

@@ -7,7 +7,7 @@ import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
@@ -31,9 +31,9 @@ final class MovingInIT {
   @Test
   void aRevocationThatIsStillOpenAsWritesStopIsMovedInToo(@TempDir Path folder) throws Exception {
     Installed.require(LocalPostgres.available(), "PostgreSQL");
-    try (PortClaim claim = PortClaim.any(1);
+    try (ReservedPorts reserved = ReservedPorts.any(1);
         LocalPostgres database =
-            LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of());
+            LocalPostgres.start(folder.resolve("pg"), reserved.port(0), List.of());
         LocalCluster cluster =
             LocalCluster.temporaryClosed(
                 ClusterSpec.defaults()

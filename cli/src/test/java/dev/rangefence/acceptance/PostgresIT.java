@@ -21,7 +21,7 @@ import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.nio.file.Path;
@@ -46,7 +46,7 @@ final class PostgresIT {
 
   @TempDir Path folder;
 
-  @AutoClose private final PortClaim ports = PortClaim.any(2);
+  @AutoClose private final ReservedPorts ports = ReservedPorts.any(2);
   private LocalPostgres database;
   private LocalCluster cluster;
   private RangefenceClient client;

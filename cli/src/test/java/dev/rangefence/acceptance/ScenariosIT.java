@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.rangefence.bench.deploy.Cores;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import dev.rangefence.verify.scenario.Scenarios;
@@ -93,15 +93,15 @@ class ScenariosIT {
         dynamicTest(play.title() + ", known issue", () -> showKnownIssue(findings)));
   }
 
-  private static JsonNode only(List<JsonNode> findings, String claim) {
+  private static JsonNode only(List<JsonNode> findings, String reserved) {
     List<JsonNode> found =
-        findings.stream().filter(finding -> claimOf(finding).matches(claim)).toList();
-    assertThat(found).as(claim).hasSize(1);
+        findings.stream().filter(finding -> claimOf(finding).matches(reserved)).toList();
+    assertThat(found).as(reserved).hasSize(1);
     return found.getFirst();
   }
 
   private static String claimOf(JsonNode finding) {
-    return finding.get("claim").asText();
+    return finding.get("reserved").asText();
   }
 
   /**
@@ -122,9 +122,9 @@ class ScenariosIT {
     if (!play.onPostgres()) {
       return verify(play);
     }
-    try (PortClaim claim = PortClaim.any(1);
+    try (ReservedPorts reserved = ReservedPorts.any(1);
         LocalPostgres postgres =
-            LocalPostgres.start(database.resolve(play.title()), claim.port(0), List.of())) {
+            LocalPostgres.start(database.resolve(play.title()), reserved.port(0), List.of())) {
       return verify(play, "--store", postgres.url());
     }
   }

@@ -25,7 +25,7 @@ import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.store.replicated.StorageMessage;
 import java.io.IOException;
@@ -142,7 +142,7 @@ class SecurityIT {
     Keyring stranger = new Keyring(folder.resolve("stranger"));
     stranger.issueCertificates(List.of(), Keyring.DEFAULT_LIFE);
     as("reader").run("get", KEY, "--credentials", stranger.ofUser("admin").path()).fails(3, "TLS");
-    try (PortClaim ports = PortClaim.any(2)) {
+    try (ReservedPorts ports = ReservedPorts.any(2)) {
       Cli node =
           Cli.rangefence()
               .with("RANGEFENCE_CLUSTER", CLUSTER.name())
@@ -200,7 +200,7 @@ class SecurityIT {
 
   @Test
   void aLinkedServerFollowsChangesToTheUsers() {
-    try (PortClaim port = PortClaim.any(1);
+    try (ReservedPorts port = ReservedPorts.any(1);
         LinkedCache linked =
             LinkedCache.builder("linked", Address.loopback(port.port(0)).toString())
                 .cluster(CLUSTER.name())

@@ -132,7 +132,7 @@ final class SharedJobsIT {
       Loader earlier = new Loader(cluster.admin(), client, source, 2);
       earlier.begin().join();
       earlier
-          .claim(0, "the 1 lines with hash " + DigestUtils.sha256Hex("\0\0\0\3\0\0\0\6adaeditor"))
+          .begin(0, "the 1 lines with hash " + DigestUtils.sha256Hex("\0\0\0\3\0\0\0\6adaeditor"))
           .join();
     }
     Path b = file("b", "");

@@ -16,7 +16,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Rule;
 import dev.rangefence.linked.LinkedCache;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,7 +72,7 @@ final class SnapshotsIT {
   @Test
   void nobodySeesAdaInTheGroupAndTheSecretShared() throws Exception {
     try (LocalCluster cluster = LocalCluster.temporary(SPEC);
-        PortClaim ports = PortClaim.any(2);
+        ReservedPorts ports = ReservedPorts.any(2);
         LinkedCache app =
             LinkedCache.builder("app", "127.0.0.1:" + ports.port(0))
                 .client(options -> options.copies(Copies.NONE))

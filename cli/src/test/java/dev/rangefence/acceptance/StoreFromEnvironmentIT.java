@@ -2,7 +2,7 @@ package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.nio.file.Files;
@@ -40,10 +40,10 @@ class StoreFromEnvironmentIT {
   void nodesLogInWithThePasswordFromTheEnvironment(@TempDir Path folder) throws Exception {
     Installed.require(LocalPostgres.available(), "PostgreSQL");
     // The cluster is down in between, when another test's could take the default ports.
-    try (PortClaim claim = PortClaim.any(1);
-        PortClaim ports = PortClaim.any(50);
+    try (ReservedPorts reserved = ReservedPorts.any(1);
+        ReservedPorts ports = ReservedPorts.any(50);
         LocalPostgres postgres =
-            LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of())) {
+            LocalPostgres.start(folder.resolve("pg"), reserved.port(0), List.of())) {
       try (Connection connection = DriverManager.getConnection(postgres.url());
           Statement statement = connection.createStatement()) {
         statement.execute("alter role rangefence password 'hunter2'");

@@ -2,7 +2,7 @@ package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +39,7 @@ final class TutorialIT {
       }
     }
 
-    try (PortClaim ports = PortClaim.any(50)) {
+    try (ReservedPorts ports = ReservedPorts.any(50)) {
       String commands =
           script.toString().replace("cluster up", "cluster up --port " + ports.port(0));
       String[] printed =

@@ -83,11 +83,11 @@ class WholeJobIT {
 
   @Test
   void anImportIntoAnOpenClusterDoesNotMarkItAsFronting() {
-    String lines = line(Fronted.MARK.toUtf8(), "fronted") + line("beside the mark", "v");
+    String lines = line(Fronted.RESERVATION.toUtf8(), "fronted") + line("beside the mark", "v");
 
     assertThat(real.reading(lines.getBytes(UTF_8)).ok("import", "--overwrite").err())
         .contains("front add");
-    real.run("get", Fronted.MARK).exits(1);
+    real.run("get", Fronted.RESERVATION).exits(1);
     real.ok("get", "beside the mark");
   }
 

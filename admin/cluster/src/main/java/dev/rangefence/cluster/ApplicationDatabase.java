@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 
 import dev.rangefence.core.link.Role;
 import dev.rangefence.front.FrontAdmin;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,7 +26,7 @@ public final class ApplicationDatabase implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
   private final Path folder;
-  private final PortClaim ports = PortClaim.any(3);
+  private final ReservedPorts ports = ReservedPorts.any(3);
   private final List<String> settings;
   private final AtomicInteger runs = new AtomicInteger();
   private volatile LocalPostgres server;

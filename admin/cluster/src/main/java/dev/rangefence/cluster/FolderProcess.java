@@ -1,7 +1,7 @@
 package dev.rangefence.cluster;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class FolderProcess {
   private static final Duration DEATH_LIMIT = Duration.ofMinutes(1);
-  private static final String MARK = "-Drangefence.folder=";
+  private static final String FLAG = "-Drangefence.folder=";
   private static final String SCRATCH = "-Djava.io.tmpdir=";
-  private static final Pattern MARKED = Pattern.compile(MARK + "(.*?) " + SCRATCH);
+  private static final Pattern FLAGGED = Pattern.compile(FLAG + "(.*?) " + SCRATCH);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final Path folder;
@@ -68,8 +68,8 @@ final class FolderProcess {
   private boolean isOurs(ProcessHandle process) {
     String words = process.info().commandLine().orElse("");
     try {
-      return words.contains(mark() + " ")
-          || (words.contains(MARK)
+      return words.contains(flag() + " ")
+          || (words.contains(FLAG)
               && Files.isSameFile(Path.of("/proc", Long.toString(process.pid()), "cwd"), folder));
     } catch (IOException goneOrAnotherUsers) {
       return false;
@@ -78,16 +78,16 @@ final class FolderProcess {
 
   /** Whether it runs under a path that no longer leads to its folder, and so cannot work. */
   boolean wasMoved() {
-    Matcher marked = MARKED.matcher(handle().flatMap(it -> it.info().commandLine()).orElse(""));
+    Matcher flagged = FLAGGED.matcher(handle().flatMap(it -> it.info().commandLine()).orElse(""));
     try {
-      return marked.find() && !Files.isSameFile(Path.of(marked.group(1)), folder);
+      return flagged.find() && !Files.isSameFile(Path.of(flagged.group(1)), folder);
     } catch (IOException gone) {
       return true;
     }
   }
 
-  private String mark() {
-    return MARK + folder;
+  private String flag() {
+    return FLAG + folder;
   }
 
   /**
@@ -110,7 +110,7 @@ final class FolderProcess {
   }
 
   private List<String> ownOptions() {
-    return List.of(mark(), SCRATCH + scratch());
+    return List.of(flag(), SCRATCH + scratch());
   }
 
   /** RocksDB and Netty unpack their libraries, and a killed process would leave them behind. */
@@ -125,7 +125,7 @@ final class FolderProcess {
     }
     try {
       PathUtils.cleanDirectory(Files.createDirectories(scratch()));
-      Files.deleteIfExists(pauseMark());
+      Files.deleteIfExists(pauseFlag());
       Process started =
           builder
               .directory(folder.toFile())
@@ -166,13 +166,13 @@ final class FolderProcess {
     if (!Waiting.until(DEATH_LIMIT, () -> handle().isEmpty())) {
       throw new ClusterException(folder.getFileName() + " survived SIGKILL");
     }
-    Waiting.until(Duration.ofSeconds(5), () -> PortClaim.isFree(address));
+    Waiting.until(Duration.ofSeconds(5), () -> ReservedPorts.isFree(address));
   }
 
   void pause() {
     signal("STOP");
     try {
-      Files.writeString(pauseMark(), "");
+      Files.writeString(pauseFlag(), "");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -181,17 +181,17 @@ final class FolderProcess {
   void resume() {
     signal("CONT");
     try {
-      Files.deleteIfExists(pauseMark());
+      Files.deleteIfExists(pauseFlag());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   boolean isPaused() {
-    return handle().isPresent() && Files.exists(pauseMark());
+    return handle().isPresent() && Files.exists(pauseFlag());
   }
 
-  private Path pauseMark() {
+  private Path pauseFlag() {
     return folder.resolve("paused");
   }
 

@@ -9,7 +9,7 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Faults;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.DataFolder;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.PostgresAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +52,7 @@ public final class LocalCluster implements AutoCloseable {
   private volatile Layout layout;
   private @Nullable ClusterAccess access;
 
-  private record Temporary(PortClaim ports, Process reaper, @Nullable Release oldRelease) {}
+  private record Temporary(ReservedPorts ports, Process reaper, @Nullable Release oldRelease) {}
 
   private LocalCluster(Path folder, Layout layout, @Nullable Temporary temporary) {
     this.folder = folder;
@@ -86,7 +86,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private static LocalCluster temporary(
       String name, ClusterSpec spec, @Nullable Release oldRelease, Consumer<LocalCluster> start) {
-    PortClaim ports = PortClaim.any(Layout.portsFor(spec) + SPARE_PORTS);
+    ReservedPorts ports = ReservedPorts.any(Layout.portsFor(spec) + SPARE_PORTS);
     try {
       Path folder = Files.createTempDirectory("rangefence-").toRealPath();
       Temporary temporary = new Temporary(ports, Reaper.watch(folder), oldRelease);
@@ -118,11 +118,11 @@ public final class LocalCluster implements AutoCloseable {
 
   private static LocalCluster create(Path folder, ClusterSpec spec, Consumer<LocalCluster> start)
       throws IOException {
-    try (PortClaim claim = PortClaim.lowest(Layout.portsFor(spec) + SPARE_PORTS)) {
+    try (ReservedPorts reserved = ReservedPorts.lowest(Layout.portsFor(spec) + SPARE_PORTS)) {
       Layout layout =
           Layout.plan(
-              Layout.newName(), spec, spec.firstPort() == 0 ? claim.port(0) : spec.firstPort());
-      layout.ports().forEach(PortClaim::requireFree);
+              Layout.newName(), spec, spec.firstPort() == 0 ? reserved.port(0) : spec.firstPort());
+      layout.ports().forEach(ReservedPorts::requireFree);
       furnish(folder, layout);
       LocalCluster cluster = open(folder);
       try {
@@ -230,7 +230,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts one more node, and does not wait for it. A controller is not yet a voter. */
   public synchronized LocalNode add(Role role) {
     int next = layout.ports().max().orElseThrow() + 1;
-    save(layout.plus(role, IntStream.range(next, 65_536).filter(PortClaim::isFree).iterator()));
+    save(layout.plus(role, IntStream.range(next, 65_536).filter(ReservedPorts::isFree).iterator()));
     startProxy();
     LocalNode node = nodes().getLast();
     node.start();

@@ -8,7 +8,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.internal.Preamble;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -47,7 +47,7 @@ class FaultProxyTest {
   private FaultProxy proxy;
   private Faults faults;
   private ServerSocket node;
-  private final PortClaim ports = PortClaim.any(1);
+  private final ReservedPorts ports = ReservedPorts.any(1);
   private final int port = ports.port(0);
 
   @BeforeEach

@@ -31,37 +31,37 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run that fills a closed cluster, or some pieces of it (I9). Its caller writes a piece's keys
- * between {@link #claim} and {@link #seal}, each on condition that it is absent.
+ * between {@link #begin} and {@link #seal}, each on condition that it is absent.
  *
- * <p>The first run names its source in the marks, and each piece in its receipt. A run with other
+ * <p>The first run names its source in the banners, and each piece in its receipt. A run with other
  * names is refused. So all runs write the same values, and may overlap, stop or wake up late.
  *
  * <pre>
- * no receipt --claim--> named --the keys were read back--> sealed in an epoch
+ * no receipt --begin--> named --the keys were read back--> sealed in an epoch
  * </pre>
  *
  * <p>The cluster opens once every piece is sealed in the current epoch. No loss that an operator
  * accepts meanwhile can go unnoticed:
  *
  * <ul>
- *   <li>Rangefence's own storage gives up writes only in a recovery, which writes every mark anew.
- *       The <em>epoch</em> is the first mark's version, so that voids every seal.
+ *   <li>Rangefence's own storage gives up writes only in a recovery, which writes every banner
+ *       anew. The <em>epoch</em> is the first banner's version, so that voids every seal.
  *   <li>PostgreSQL has one log, and loses only its end. So each step must follow what it rests on
  *       in that log. No version comes back after a loss. So a seal replaces a receipt that was
  *       written between two sights of the very same versions of its keys. The opening replaces a
- *       mark that was written between two looks at the very same seals.
+ *       banner that was written between two looks at the very same seals.
  * </ul>
  */
 public final class Loader {
-  /** Their receipts and the marks must fit into one read. */
+  /** Their receipts and the banners must fit into one read. */
   public static final int MAX_PIECES = 512;
 
   static final String ANEW =
       "Start again on empty nodes, or let applications use what it has with 'rangefence restore"
           + " --abandon'";
 
-  private static final Key EPOCH = Loading.MARKS.getFirst();
-  private static final List<Key> OTHER_MARKS = Loading.MARKS.subList(1, Loading.MARKS.size());
+  private static final Key EPOCH = Loading.BANNERS.getFirst();
+  private static final List<Key> OTHER_BANNERS = Loading.BANNERS.subList(1, Loading.BANNERS.size());
 
   /** The run cannot go on, and has not opened the cluster with keys missing. */
   public static final class Stopped extends RuntimeException {
@@ -88,7 +88,7 @@ public final class Loader {
   /**
    * What earlier runs have left.
    *
-   * @param sources the values of the marks
+   * @param sources the values of the banners
    * @param pieces the names of those that have a receipt
    */
   public record Begun(Set<String> sources, Map<Integer, String> pieces) {}
@@ -123,7 +123,7 @@ public final class Loader {
             pieces.computeIfAbsent(piece, it -> nameIn(seen, receipts.get(it)));
           }
           return new Begun(
-              Loading.MARKS.stream()
+              Loading.BANNERS.stream()
                   .flatMap(it -> Stream.ofNullable(nameIn(seen, it)))
                   .collect(toSet()),
               pieces);
@@ -140,18 +140,18 @@ public final class Loader {
    * begins an epoch, so every piece is checked again.
    */
   public CompletableFuture<Void> begin(Set<String> formerNames) {
-    return read(Loading.MARKS)
-        .thenCompose(marks -> isMarked(marks) ? mark(marks, formerNames) : markIfEmpty());
+    return read(Loading.BANNERS)
+        .thenCompose(banners -> isMarked(banners) ? banner(banners, formerNames) : bannerIfEmpty());
   }
 
-  /** Keys with no mark are not a loader's, so applications may have deleted others. */
-  private CompletableFuture<Void> markIfEmpty() {
+  /** Keys with no banner are not a loader's, so applications may have deleted others. */
+  private CompletableFuture<Void> bannerIfEmpty() {
     return ReadBack.isEmpty(client)
         .thenCompose(empty ->
-            read(Loading.MARKS)
-                .thenCompose(marks ->
-                    empty || isMarked(marks)
-                        ? mark(marks, Set.of())
+            read(Loading.BANNERS)
+                .thenCompose(banners ->
+                    empty || isMarked(banners)
+                        ? banner(banners, Set.of())
                         : stopForGood(
                             "the cluster has keys, and no record of where they came from. If it has"
                                 + " served before, they may be the only copy: open it with"
@@ -159,41 +159,41 @@ public final class Loader {
                                 + " nodes")));
   }
 
-  /** The first mark goes alone, so that it decides between two runs that begin together. */
-  private CompletableFuture<Void> mark(Map<Key, Versioned> marks, Set<String> formerNames) {
-    if (isOpened(marks)) {
+  /** The first banner goes alone, so that it decides between two runs that begin together. */
+  private CompletableFuture<Void> banner(Map<Key, Versioned> banners, Set<String> formerNames) {
+    if (isOpened(banners)) {
       return open(admin, client)
           .thenCompose(_ -> stop("another run has ended the load, and the cluster is open"));
     }
-    for (Versioned mark : marks.values()) {
-      if (mark.found() && !isOwn(mark.value(), formerNames)) {
-        return stopFor(mark.value().toUtf8(), source.toUtf8());
+    for (Versioned banner : banners.values()) {
+      if (banner.found() && !isOwn(banner.value(), formerNames)) {
+        return stopFor(banner.value().toUtf8(), source.toUtf8());
       }
     }
-    List<Key> lacking = Loading.MARKS.stream().filter(it -> !has(marks, it, source)).toList();
+    List<Key> lacking = Loading.BANNERS.stream().filter(it -> !has(banners, it, source)).toList();
     return lacking.isEmpty()
         ? completedFuture(null)
-        : replace(marks, lacking.contains(EPOCH) ? List.of(EPOCH) : lacking, source)
+        : replace(banners, lacking.contains(EPOCH) ? List.of(EPOCH) : lacking, source)
             .thenCompose(_ -> begin(formerNames));
   }
 
-  private boolean isOwn(Bytes mark, Set<String> formerNames) {
-    return mark.equals(source) || formerNames.contains(mark.toUtf8());
+  private boolean isOwn(Bytes banner, Set<String> formerNames) {
+    return banner.equals(source) || formerNames.contains(banner.toUtf8());
   }
 
   /** Says whether the piece has yet to be written. Its name must be one line. */
-  public CompletableFuture<Boolean> claim(int piece, String name) {
+  public CompletableFuture<Boolean> begin(int piece, String name) {
     Key receipt = receipts.get(piece);
     return read(List.of(EPOCH, receipt))
         .thenCompose(seen -> {
-          String claimed = nameIn(seen, receipt);
-          if (claimed == null) {
+          String taken = nameIn(seen, receipt);
+          if (taken == null) {
             return replace(seen, List.of(receipt), Bytes.utf8(name))
-                .thenCompose(_ -> claim(piece, name));
+                .thenCompose(_ -> begin(piece, name));
           }
-          return claimed.equals(name)
+          return taken.equals(name)
               ? completedFuture(!isSealed(seen, receipt))
-              : stopFor(claimed, name);
+              : stopFor(taken, name);
         });
   }
 
@@ -240,17 +240,17 @@ public final class Loader {
     return ifWhole(first ->
             lastCheck
                 .get()
-                .thenCompose(_ -> replace(first, OTHER_MARKS, source))
+                .thenCompose(_ -> replace(first, OTHER_BANNERS, source))
                 .thenCompose(_ ->
                     ifWhole(second ->
                         (hasSameSeals(first, second)
-                                ? markOpened(first, second)
+                                ? bannerOpened(first, second)
                                 : completedFuture(null))
                             .thenCompose(_ -> openIfWhole(lastCheck)))))
         // The servers refuse this run's writes as soon as another has opened the cluster.
         .exceptionallyCompose(failure ->
-            read(Loading.MARKS)
-                .thenCompose(marks -> isOpened(marks) ? opened() : failedFuture(failure)));
+            read(Loading.BANNERS)
+                .thenCompose(banners -> isOpened(banners) ? opened() : failedFuture(failure)));
   }
 
   private CompletableFuture<List<Integer>> ifWhole(
@@ -259,7 +259,7 @@ public final class Loader {
         .thenCompose(seen -> {
           if (isOpened(seen)) {
             return opened();
-          } else if (!Loading.MARKS.stream().allMatch(mark -> has(seen, mark, source))) {
+          } else if (!Loading.BANNERS.stream().allMatch(banner -> has(seen, banner, source))) {
             return stop("storage has lost some of this load's writes");
           }
           List<Integer> left =
@@ -272,7 +272,7 @@ public final class Loader {
   }
 
   private CompletableFuture<Map<Key, Versioned>> readAll() {
-    return read(Stream.concat(Loading.MARKS.stream(), receipts.stream()).toList());
+    return read(Stream.concat(Loading.BANNERS.stream(), receipts.stream()).toList());
   }
 
   private boolean hasSameSeals(Map<Key, Versioned> first, Map<Key, Versioned> second) {
@@ -280,13 +280,13 @@ public final class Loader {
   }
 
   /**
-   * Uses the marks that any run has written between the two looks. All go at once, so that no
+   * Uses the banners that any run has written between the two looks. All go at once, so that no
    * single group holds the fact. One is enough to settle it.
    */
-  private CompletableFuture<Void> markOpened(
+  private CompletableFuture<Void> bannerOpened(
       Map<Key, Versioned> first, Map<Key, Versioned> second) {
     List<Key> fresh =
-        OTHER_MARKS.stream().filter(it -> numberOf(second, it) > numberOf(first, it)).toList();
+        OTHER_BANNERS.stream().filter(it -> numberOf(second, it) > numberOf(first, it)).toList();
     return replace(second, fresh, Loading.OPENED);
   }
 
@@ -296,8 +296,8 @@ public final class Loader {
 
   /** Opens the cluster with whatever it holds. */
   public static CompletableFuture<Void> open(AdminClient admin, RangefenceClient client) {
-    return all(Loading.MARKS.stream().map(mark -> client.putAsync(mark, Loading.OPENED)))
-        // One mark is enough for a leader to open it, and the servers then refuse the others.
+    return all(Loading.BANNERS.stream().map(banner -> client.putAsync(banner, Loading.OPENED)))
+        // One banner is enough for a leader to open it, and the servers then refuse the others.
         .exceptionallyCompose(failure ->
             admin
                 .isClosed()
@@ -305,12 +305,12 @@ public final class Loader {
         .thenCompose(_ -> admin.open());
   }
 
-  private static boolean isMarked(Map<Key, Versioned> marks) {
-    return marks.values().stream().anyMatch(Versioned::found);
+  private static boolean isMarked(Map<Key, Versioned> banners) {
+    return banners.values().stream().anyMatch(Versioned::found);
   }
 
   private static boolean isOpened(Map<Key, Versioned> seen) {
-    return Loading.MARKS.stream().anyMatch(mark -> has(seen, mark, Loading.OPENED));
+    return Loading.BANNERS.stream().anyMatch(banner -> has(seen, banner, Loading.OPENED));
   }
 
   private static boolean isSealed(Map<Key, Versioned> seen, Key receipt) {

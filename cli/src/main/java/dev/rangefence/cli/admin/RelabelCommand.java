@@ -49,10 +49,10 @@ public final class RelabelCommand implements Callable<Integer> {
         given == null
             ? ClusterId.draw(new SecureRandom(), System.currentTimeMillis())
             : ClusterId.parse(given);
-    Map<Path, DataFolder> claimed = new LinkedHashMap<>();
+    Map<Path, DataFolder> occupied = new LinkedHashMap<>();
     try {
       for (Path folder : folders) {
-        claimed.computeIfAbsent(folder.toRealPath(), DataFolder::claimOfStorageNode);
+        occupied.computeIfAbsent(folder.toRealPath(), DataFolder::occupyForTool);
       }
       if (folders.stream().map(DataFolder::clusterIdOf).allMatch(Optional.of(id)::equals)) {
         throw new CommandFailure(
@@ -67,12 +67,12 @@ public final class RelabelCommand implements Callable<Integer> {
           Never relabel a disk that has been away: it could undo later writes.\
           """
               .formatted(id));
-      for (DataFolder folder : claimed.values()) {
+      for (DataFolder folder : occupied.values()) {
         folder.store(id);
         DisputeFile.clear(folder.contents());
       }
     } finally {
-      claimed.values().forEach(DataFolder::close);
+      occupied.values().forEach(DataFolder::close);
     }
     System.out.println("relabelled. On the other machines, add --id " + id);
     return Exit.DONE;

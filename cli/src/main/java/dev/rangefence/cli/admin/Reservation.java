@@ -39,7 +39,7 @@ final class Reservation {
     try {
       target
           .client(PAGE_TIMEOUT)
-          .putAsync(Fronted.MARK, Bytes.utf8("keys under sql/ are fronted"))
+          .putAsync(Fronted.RESERVATION, Bytes.utf8("keys under sql/ are fronted"))
           .join();
       admin.reserveFronted().join();
       late = first ? storedKey(target) : null;
@@ -67,7 +67,7 @@ final class Reservation {
     BatchOutcome checked =
         target
             .client(PAGE_TIMEOUT)
-            .write(new Batch().check(Fronted.MARK, Condition.ifPresent()))
+            .write(new Batch().check(Fronted.RESERVATION, Condition.ifPresent()))
             .join();
     if (checked instanceof BatchOutcome.Refused refused) {
       throw new CommandFailure(Exit.REFUSED, "refused: " + refused.detail());

@@ -58,7 +58,7 @@ final class BackupFolder {
 
   private final Path root;
 
-  /** What {@link #claim} wrote, if this came from there. */
+  /** What {@link #occupy} wrote, if this came from there. */
   private final @Nullable String writer;
 
   BackupFolder(Path root) {
@@ -98,12 +98,12 @@ final class BackupFolder {
    * Returns the folder for the one process that writes drafts and manifests, and fences off the one
    * before it, which may run on after a network's file system has taken its lock away.
    *
-   * <p>A writer checks its claim between making a temporary file and renaming it, and the next one
+   * <p>A writer checks its lock between making a temporary file and renaming it, and the next one
    * deletes those files before it reads anything. So no draft or manifest appears after that. It
    * also checks between listing leftovers and deleting them, and spares what its draft names. So it
    * deletes nothing that the next one has written or builds on.
    */
-  BackupFolder claim() throws IOException {
+  BackupFolder occupy() throws IOException {
     String id = UUID.randomUUID().toString();
     Files.writeString(root.resolve(WRITER), id, CREATE, WRITE); // In place: the disk may be full.
     for (int number : numbers()) {
@@ -118,7 +118,7 @@ final class BackupFolder {
     return new BackupFolder(root, id);
   }
 
-  private void requireClaim() throws IOException {
+  private void requireOccupy() throws IOException {
     if (writer != null && !writer.equals(Files.readString(root.resolve(WRITER)))) {
       throw new IOException("another process has finished or taken over the backup in " + root);
     }
@@ -175,7 +175,7 @@ final class BackupFolder {
 
   /** Lets {@code cluster} add the backup after {@code last}, since it is restored from here. */
   void noteRestored(String cluster, int last) throws IOException {
-    Folders.sync(Files.write(restoredMark(cluster, last), new byte[0]));
+    Folders.sync(Files.write(restoredNote(cluster, last), new byte[0]));
     Folders.sync(folderOf(last));
   }
 
@@ -187,7 +187,7 @@ final class BackupFolder {
     Integer last = lastWhole(_ -> true).orElse(null);
     if (last != null
         && !manifest(last).orElseThrow().clusterId().equals(cluster)
-        && Files.notExists(restoredMark(cluster, last))) {
+        && Files.notExists(restoredNote(cluster, last))) {
       throw new IOException(
           ("backup %d in %s is another cluster's, and no restore from it has finished in this one."
                   + " Restore it first, or name a new folder")
@@ -195,7 +195,7 @@ final class BackupFolder {
     }
   }
 
-  private Path restoredMark(String cluster, int last) {
+  private Path restoredNote(String cluster, int last) {
     return folderOf(last).resolve("restored-into-" + cluster);
   }
 
@@ -270,7 +270,7 @@ final class BackupFolder {
             .map(file -> root.resolve(file.file()))
             .toList();
     List<Path> files = Folders.list(folderOf(number));
-    requireClaim();
+    requireOccupy();
     for (Path file : files) {
       if (file.toString().matches(".*\\.(keys|values|part|new)") && !needed.contains(file)) {
         Files.deleteIfExists(file);
@@ -364,7 +364,7 @@ final class BackupFolder {
     Path next = folder.resolve(name + "." + RANDOM.nextLong(Long.MAX_VALUE) + ".new");
     Folders.sync(Files.write(next, JSON.writeValueAsBytes(content)));
     Folders.sync(folder); // The layers' names must last before anything refers to them.
-    requireClaim();
+    requireOccupy();
     Folders.rename(next, folder.resolve(name));
   }
 }

@@ -23,7 +23,7 @@ final class Draft {
 
   /** Is the next backup in {@code folder}, or takes up the last if that is not whole. */
   Draft(BackupFolder folder, String cluster) throws IOException {
-    this.folder = folder.claim();
+    this.folder = folder.occupy();
     this.cluster = cluster;
     folder.requireToBelongTo(cluster);
     List<Integer> numbers = folder.numbers();

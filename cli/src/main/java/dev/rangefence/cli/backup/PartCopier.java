@@ -142,7 +142,7 @@ final class PartCopier {
         write(key, stored);
         int header = Compression.header(Objects.requireNonNull(stored.value()));
         int length = Compression.storedLength(header);
-        compressed |= Compression.isMarked(header);
+        compressed |= Compression.isFlagged(header);
         count((long) key.length() + length, length);
       }
     }

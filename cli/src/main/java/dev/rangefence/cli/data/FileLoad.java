@@ -52,7 +52,7 @@ final class FileLoad implements Load.Filler {
         .formatted(files.size(), DigestUtils.sha256Hex(String.join("", hashes)));
   }
 
-  /** What 0.4.0 stored in the marks. */
+  /** What 0.4.0 stored in the banners. */
   private String formerName() {
     List<String> names = files.stream().map(file -> new File(file.name()).getName()).toList();
     return "the %d files whose names have the hash %s"

@@ -190,7 +190,7 @@ public final class Load {
   public void piece(int number, long size, @Nullable Interval positions, Keys keys)
       throws IOException {
     String name = plan.names().of(number);
-    if (!insist(() -> loader.claim(number, name))) {
+    if (!insist(() -> loader.begin(number, name))) {
       progress.skip(size);
       return;
     }
@@ -264,7 +264,7 @@ public final class Load {
     }
     RangefenceClient client = client(target, timeout, false);
     client
-        .getAllAsync(Loading.MARKS)
+        .getAllAsync(Loading.BANNERS)
         .join(); // A user who may not load is refused here, for certain.
     try {
       Loader.open(target.admin(), client).join();

@@ -18,7 +18,7 @@ final class Growth {
     }
     finishAddingController(cluster);
     if (role == Role.CONTROLLER) {
-      Files.write(mark(cluster), cluster.nodes(role).stream().map(LocalNode::name).toList());
+      Files.write(note(cluster), cluster.nodes(role).stream().map(LocalNode::name).toList());
     }
     LocalNode node = cluster.add(role);
     finishAddingController(cluster);
@@ -28,7 +28,7 @@ final class Growth {
 
   /** Starts whatever is down, and returns once reads and writes work. */
   static void up(LocalCluster cluster) throws IOException {
-    if (Files.exists(mark(cluster))) {
+    if (Files.exists(note(cluster))) {
       cluster.startProxy();
       cluster.nodes().stream().filter(node -> !node.isRunning()).forEach(LocalNode::start);
       finishAddingController(cluster);
@@ -38,19 +38,19 @@ final class Growth {
 
   /** A new controller is never ready until it is a voter. */
   private static void finishAddingController(LocalCluster cluster) throws IOException {
-    if (Files.exists(mark(cluster))) {
-      List<String> earlier = Files.readAllLines(mark(cluster));
+    if (Files.exists(note(cluster))) {
+      List<String> earlier = Files.readAllLines(note(cluster));
       for (LocalNode node : cluster.nodes(Role.CONTROLLER)) {
         if (!earlier.contains(node.name())) {
           cluster.admin().addController(node.address()).join();
         }
       }
-      Files.delete(mark(cluster));
+      Files.delete(note(cluster));
     }
   }
 
   /** While a controller is being added, this file names those from before. */
-  private static Path mark(LocalCluster cluster) {
+  private static Path note(LocalCluster cluster) {
     return cluster.folder().resolve("adding-controller");
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.acceptance.Cli;
 import dev.rangefence.cluster.LocalCluster;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,7 +16,7 @@ class PlainWritesIT {
   @Test
   void theyAreOffUntilAskedForAndThenStayAsTheyWereSet() throws Exception {
     Cli cli = Cli.rangefence().with("RANGEFENCE_DIR", folder);
-    try (PortClaim ports = PortClaim.any(50)) {
+    try (ReservedPorts ports = ReservedPorts.any(50)) {
       cli.ok(
           "cluster", "up", "--controllers=1", "--storage=1", "--cache=1", "--port", ports.port(0));
       assertThat(cli.ok("cluster", "up").out()).contains("--plain-writes '*'");

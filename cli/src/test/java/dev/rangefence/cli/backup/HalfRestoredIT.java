@@ -12,7 +12,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.store.Stored;
 import dev.rangefence.testkit.Installed;
@@ -35,7 +35,7 @@ class HalfRestoredIT {
 
   @TempDir private Path folder;
 
-  private PortClaim claim;
+  private ReservedPorts reserved;
   private LocalPostgres database;
   private LocalCluster cluster;
   private Cli cli;
@@ -45,8 +45,8 @@ class HalfRestoredIT {
   void startEmptyNodes() throws IOException {
     Installed.require(LocalPostgres.available(), "PostgreSQL");
     backups = backUpTheDenial();
-    claim = PortClaim.any(1);
-    database = LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of());
+    reserved = ReservedPorts.any(1);
+    database = LocalPostgres.start(folder.resolve("pg"), reserved.port(0), List.of());
     cluster =
         LocalCluster.temporaryClosed(
             ClusterSpec.defaults()
@@ -59,7 +59,7 @@ class HalfRestoredIT {
 
   @AfterEach
   void stop() {
-    try (PortClaim _ = claim;
+    try (ReservedPorts _ = reserved;
         LocalPostgres _ = database;
         LocalCluster _ = cluster) {
       // They close in the reverse order, and any of them may be null.
@@ -97,7 +97,7 @@ class HalfRestoredIT {
   void oneThatAnEarlierReleaseBeganIsFinished(String name) {
     stopHalfway();
     try (RangefenceClient client = cluster.clientBuilder().name(Loading.CLIENT_NAME).build()) {
-      Loading.MARKS.forEach(mark -> client.putAsync(mark, Bytes.utf8(name)).join());
+      Loading.BANNERS.forEach(mark -> client.putAsync(mark, Bytes.utf8(name)).join());
     }
 
     cli.ok("restore", backups);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.rangefence.front.ComparedTable.Mode;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -59,7 +59,7 @@ final class LikeSqlTest {
               .split(" "));
 
   @TempDir static Path folder;
-  private static PortClaim ports;
+  private static ReservedPorts ports;
   private static LocalPostgres server;
   private static List<String> keywords;
 
@@ -68,7 +68,7 @@ final class LikeSqlTest {
 
   @BeforeAll
   static void startServer() {
-    ports = PortClaim.any(1);
+    ports = ReservedPorts.any(1);
     server = LocalPostgres.start(folder.resolve("primary"), ports.port(0), List.of(), "fsync=off");
     server.sql("create role app bypassrls in role pg_read_all_data, pg_write_all_data");
     keywords =

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.postgres.Primary;
 import dev.rangefence.store.FrontedStore;
@@ -38,7 +38,7 @@ abstract class Stage implements FrontedStore.Owners {
   private static final AtomicInteger DATABASES = new AtomicInteger();
 
   @TempDir static Path folder;
-  static PortClaim ports;
+  static ReservedPorts ports;
   static LocalPostgres server;
 
   final String databaseName = "db" + DATABASES.incrementAndGet();
@@ -58,7 +58,7 @@ abstract class Stage implements FrontedStore.Owners {
 
   @BeforeAll
   static void startServer() {
-    ports = PortClaim.any(2);
+    ports = ReservedPorts.any(2);
     server = start("primary", 0);
     server.sql("create role owner login; create role writer login");
   }

@@ -2,7 +2,7 @@ package dev.rangefence.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.testkit.Installed;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Real servers for the tests, which are skipped aloud where a program is missing. */
 final class Servers {
-  private static final PortClaim PORTS = PortClaim.any(200);
+  private static final ReservedPorts PORTS = ReservedPorts.any(200);
 
   private Servers() {}
 

@@ -51,32 +51,31 @@ public interface Replica<C, R> {
    * barrier, it covers whatever the machine then shows, and is what {@link Witnesses} must
    * remember. Any thread may ask.
    */
-  LogPosition position();
+  LogPoint point();
 
   /**
-   * Completes once every voter, this leader included, has the entry at {@code position} on its
-   * disk, which may be never. A replica watches one position at a time, and forgets an earlier
-   * call.
+   * Completes once every voter, this leader included, has the entry at {@code point} on its disk,
+   * which may be never. A replica watches one point at a time, and forgets an earlier call.
    */
-  CompletableFuture<Void> onEveryVoter(LogPosition position);
+  CompletableFuture<Void> onEveryVoter(LogPoint point);
 
   /**
    * Says that the witnesses refuse terms below {@code term}. A leader in one steps down and is
-   * admitted anew, in case the replica that asked for their promise never claimed it. Any thread.
+   * admitted anew, in case the replica that asked for their promise never bid it. Any thread.
    */
   void notePromise(long term);
 
   /**
-   * Says that the entry at {@code position} is on every voter or with the witnesses, so that the
-   * group can never rightly give it up. This replica then stops a group that has. Any thread.
+   * Says that the entry at {@code point} is on every voter or with the witnesses, so that the group
+   * can never rightly give it up. This replica then stops a group that has. Any thread.
    */
-  void noteAcknowledged(LogPosition position);
+  void noteAcknowledged(LogPoint point);
 
   /**
    * Takes such an entry from a node outside the group, and stops if its log has gone on without it.
    * Yields the log's last entry if it has this one. Any thread.
    */
-  CompletableFuture<Optional<LogPosition>> remind(String node, LogPosition entry);
+  CompletableFuture<Optional<LogPoint>> remind(String node, LogPoint entry);
 
   /** Whether this replica has been stopped in either way. Any thread may ask. */
   boolean isDisputed();
@@ -99,7 +98,7 @@ public interface Replica<C, R> {
    * The last entry of {@link #noteAcknowledged}, or the start if none can be read. Any thread may
    * call, and it completes on any.
    */
-  CompletableFuture<LogPosition> acknowledged();
+  CompletableFuture<LogPoint> acknowledged();
 
   /** That of the log, or none while it is closed. Any thread may call, and it completes on any. */
   CompletableFuture<Ancestry> ancestry();

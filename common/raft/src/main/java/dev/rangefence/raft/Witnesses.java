@@ -3,14 +3,14 @@ package dev.rangefence.raft;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Those outside a group who have acted on its answers, and remember the {@linkplain
- * Replica#position positions} that came with them. A replica cannot tell a restart from a rollback
- * of its disk, so when it starts and no leader can admit it, it asks them before it votes (G9).
+ * Those outside a group who have acted on its answers, and remember the {@linkplain Replica#point
+ * points} that came with them. A replica cannot tell a restart from a rollback of its disk, so when
+ * it starts and no leader can admit it, it asks them before it votes (G9).
  */
 @FunctionalInterface
 public interface Witnesses {
   /** For a group whose answers nobody outside relies on. */
-  Witnesses NONE = _ -> CompletableFuture.completedFuture(new Answer(LogPosition.START, 0));
+  Witnesses NONE = _ -> CompletableFuture.completedFuture(new Answer(LogPoint.START, 0));
 
   /** What the asker has found among its peers. */
   enum Occasion {
@@ -33,10 +33,10 @@ public interface Witnesses {
   record Question(Occasion occasion, long term) {}
 
   /**
-   * @param acknowledged the highest position of any answer that was acted on, for a read or a write
+   * @param acknowledged the highest point of any answer that was acted on, for a read or a write
    * @param promisedTerm the highest term of any question, this one included
    */
-  record Answer(LogPosition acknowledged, long promisedTerm) {}
+  record Answer(LogPoint acknowledged, long promisedTerm) {}
 
   /**
    * It is called on the replica's loop, and may complete on any thread. A replica has one question

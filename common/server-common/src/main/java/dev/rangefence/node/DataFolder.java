@@ -47,33 +47,33 @@ public final class DataFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  public static DataFolder claim(Path folder, Identity node) {
+  public static DataFolder occupy(Path folder, Identity node) {
     try {
       Files.createDirectories(folder);
       requireOursOrEmpty(folder);
-      DataFolder claimed =
+      DataFolder occupied =
           new DataFolder(folder, FileChannel.open(folder.resolve(LOCK), CREATE, WRITE));
       try {
-        claimed.lockAndLabel(node);
+        occupied.lockAndLabel(node);
       } catch (IOException | RuntimeException e) {
-        claimed.close();
+        occupied.close();
         throw e;
       }
-      return claimed;
+      return occupied;
     } catch (IOException e) {
       throw new StartupException("cannot use the data folder " + folder + ": " + e, e);
     }
   }
 
-  /** Claims the folder of a storage node that is down, for a tool. It creates nothing. */
-  public static DataFolder claimOfStorageNode(Path folder) {
+  /** Occupies the folder of a storage node that is down, for a tool. It creates nothing. */
+  public static DataFolder occupyForTool(Path folder) {
     Map<String, ConfigFile.Setting> found = readLabel(folder);
     ConfigFile.Setting cluster = found.get("cluster");
     ConfigFile.Setting name = found.get("name");
     if (cluster == null || name == null) {
       throw new IllegalArgumentException(folder + " is not the data folder of a node");
     }
-    return claim(folder, new Identity(cluster.value(), name.value(), Role.STORAGE));
+    return occupy(folder, new Identity(cluster.value(), name.value(), Role.STORAGE));
   }
 
   private static void requireOursOrEmpty(Path folder) throws IOException {

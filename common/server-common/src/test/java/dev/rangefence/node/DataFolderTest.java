@@ -23,46 +23,46 @@ class DataFolderTest {
 
   @Test
   void aFolderOpensOnlyForTheNodeThatFirstUsedIt() {
-    DataFolder.claim(folder, OWNER).close();
+    DataFolder.occupy(folder, OWNER).close();
     assertThatThrownBy(
-            () -> DataFolder.claim(folder, new Identity("test", "storage-1", Role.STORAGE)))
+            () -> DataFolder.occupy(folder, new Identity("test", "storage-1", Role.STORAGE)))
         .hasMessageContainingAll("cluster 'prod'", "'test'");
     assertThatThrownBy(
-            () -> DataFolder.claim(folder, new Identity("prod", "storage-2", Role.STORAGE)))
+            () -> DataFolder.occupy(folder, new Identity("prod", "storage-2", Role.STORAGE)))
         .hasMessageContaining("name 'storage-1'");
-    DataFolder.claim(folder, OWNER).close();
+    DataFolder.occupy(folder, OWNER).close();
   }
 
   @Test
   void aDamagedLabelDoesNotKeepANodeDown() throws IOException {
-    DataFolder.claim(folder, OWNER).close();
+    DataFolder.occupy(folder, OWNER).close();
     Files.write(folder.resolve("label"), new byte[] {-1, 0, -2});
-    DataFolder.claim(folder, OWNER).close();
+    DataFolder.occupy(folder, OWNER).close();
     assertThat(folder.resolve("label")).content().contains("storage-1");
   }
 
   @Test
   void aFolderThatWasDeletedUnderItsNodeIsTakenAgain() throws IOException {
     Files.createDirectories(folder.resolve("state/group-1/data"));
-    DataFolder.claim(folder, OWNER).close();
+    DataFolder.occupy(folder, OWNER).close();
     assertThat(folder.resolve("label")).content().contains("storage-1");
   }
 
   @Test
   void aLaterFormatIsRefusedWhateverElseItsLabelHolds() throws IOException {
     Files.writeString(folder.resolve("label"), "format = 2\n");
-    assertThatThrownBy(() -> DataFolder.claim(folder, OWNER)).hasMessageContaining("format '2'");
+    assertThatThrownBy(() -> DataFolder.occupy(folder, OWNER)).hasMessageContaining("format '2'");
   }
 
   @Test
   void aFolderKeepsTheFirstClusterIdThatItsNodeLearns() {
     ClusterId first = new ClusterId(1, -1);
-    try (DataFolder fresh = DataFolder.claim(folder, OWNER)) {
+    try (DataFolder fresh = DataFolder.occupy(folder, OWNER)) {
       Affiliation affiliation = new Affiliation();
       fresh.keepIdOf(affiliation);
       assertThat(affiliation.join(first)).isTrue();
     }
-    try (DataFolder reopened = DataFolder.claim(folder, OWNER)) {
+    try (DataFolder reopened = DataFolder.occupy(folder, OWNER)) {
       Affiliation affiliation = new Affiliation();
       reopened.keepIdOf(affiliation);
       assertThat(affiliation.join(new ClusterId(2, 2))).isFalse();
@@ -72,17 +72,17 @@ class DataFolderTest {
 
   @Test
   void aNewFolderIsClosedToOtherUsers() throws IOException {
-    assertPrivateOnceClaimed(folder.resolve("new"));
+    assertPrivateOnceOccupied(folder.resolve("new"));
   }
 
   @Test
   void soIsOneThatAnEarlierReleaseLeftOpen() throws IOException {
-    DataFolder.claim(folder, OWNER).close();
+    DataFolder.occupy(folder, OWNER).close();
     for (Path open : List.of(folder, Files.createDirectories(folder.resolve("state")))) {
       Files.setPosixFilePermissions(open, PosixFilePermissions.fromString("rwxr-xr-x"));
     }
 
-    assertPrivateOnceClaimed(folder);
+    assertPrivateOnceOccupied(folder);
   }
 
   /** Only their owner may change their modes, and a node may get in by its group. */
@@ -95,7 +95,7 @@ class DataFolderTest {
       Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rwxrwx---"));
     }
 
-    DataFolder.claim(folder, OWNER).close();
+    DataFolder.occupy(folder, OWNER).close();
 
     for (Path each : shared) {
       assertThat(modeOf(each)).isEqualTo("rwxrwx---");
@@ -105,10 +105,10 @@ class DataFolderTest {
   @Test
   @EnabledIfSystemProperty(named = "user.name", matches = "root")
   void aLabelThatRootReplacesIsStillTheNodes() throws IOException {
-    DataFolder.claim(folder, OWNER).close();
+    DataFolder.occupy(folder, OWNER).close();
     Path label = Files.setAttribute(folder.resolve("label"), "unix:uid", 4321);
 
-    try (DataFolder stopped = DataFolder.claimOfStorageNode(folder)) {
+    try (DataFolder stopped = DataFolder.occupyForTool(folder)) {
       stopped.store(new ClusterId(1, -1));
     }
 
@@ -131,7 +131,7 @@ class DataFolderTest {
   @Test
   @EnabledIfSystemProperty(named = "user.name", matches = "root")
   void aLabelThatTheNodeMayNotReadIsNotTakenForDamaged() throws IOException, InterruptedException {
-    try (DataFolder stopped = DataFolder.claim(folder, OWNER)) {
+    try (DataFolder stopped = DataFolder.occupy(folder, OWNER)) {
       stopped.store(new ClusterId(1, -1));
     }
     Files.setAttribute(folder.resolve("label"), "unix:uid", 4321);
@@ -158,7 +158,7 @@ class DataFolderTest {
     private Node() {}
 
     public static void main(String[] args) {
-      DataFolder.claim(Path.of(args[0]), OWNER).close();
+      DataFolder.occupy(Path.of(args[0]), OWNER).close();
     }
   }
 
@@ -166,9 +166,9 @@ class DataFolderTest {
     return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
   }
 
-  private static void assertPrivateOnceClaimed(Path root) throws IOException {
-    try (DataFolder claimed = DataFolder.claim(root, OWNER)) {
-      for (Path each : List.of(root, claimed.contents())) {
+  private static void assertPrivateOnceOccupied(Path root) throws IOException {
+    try (DataFolder occupied = DataFolder.occupy(root, OWNER)) {
+      for (Path each : List.of(root, occupied.contents())) {
         assertThat(modeOf(each)).isEqualTo("rwx------");
       }
     }

@@ -31,7 +31,7 @@ public record CacheStats(
     /** Keys answered without their value, because the client held it. */
     UNCHANGED,
     /**
-     * Keys whose value or version was read from storage, for a miss, a condition or a backup read.
+     * Keys whose value or version was read from storage, for a miss, a condition or a deputy read.
      */
     STORAGE_READS,
     /** Those of the storage reads that were made without owning the key (C2). */

@@ -37,7 +37,7 @@ public final class LentBytes implements Payload.OffHeap {
 
   @Override
   public void writeTo(ByteBuf out) {
-    if (Compression.isMarked(header)) {
+    if (Compression.isFlagged(header)) {
       Raw.write(copy(), out);
     } else {
       writeStoredTo(out);
@@ -51,7 +51,7 @@ public final class LentBytes implements Payload.OffHeap {
 
   /** The bytes that were written, read-only. */
   public ByteBuffer view() {
-    return Compression.isMarked(header) ? copy().asBuffer() : storedView();
+    return Compression.isFlagged(header) ? copy().asBuffer() : storedView();
   }
 
   /** What lies under the {@link #header}, read-only. */

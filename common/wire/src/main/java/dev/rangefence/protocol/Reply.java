@@ -221,7 +221,7 @@ public sealed interface Reply extends CacheMessage
   /**
    * @param more whether the interval may hold keys after the last row; if so there is a row, or
    *     {@code passed}
-   * @param passed how far an empty page has got, among the marks of deleted keys
+   * @param passed how far an empty page has got, among the tombstones
    */
   @Tag(72)
   record Page(List<Row> rows, boolean more, @Nullable Key passed) implements Reply {

@@ -20,7 +20,7 @@ public sealed interface Request extends CacheMessage {
    * once, and is empty if every key must wait.
    *
    * @param mapEpoch the epoch of the map that the client routed by
-   * @param backup whether the owner is silent, so that this server should ask storage rather than
+   * @param deputy whether the owner is silent, so that this server should ask storage rather than
    *     redirect (C2)
    * @param smallOnly whether a value of {@link #LARGE_BYTES} or more is declined as {@link
    *     Refusal#LARGE}, so that the client can choose when it takes up the link
@@ -32,7 +32,7 @@ public sealed interface Request extends CacheMessage {
   @Tag(1)
   record Read(
       long mapEpoch,
-      boolean backup,
+      boolean deputy,
       boolean smallOnly,
       boolean takesLeases,
       AskBatch asks,
@@ -52,7 +52,7 @@ public sealed interface Request extends CacheMessage {
               AskBatch.CODEC.write(
                   read.asks,
                   out.writeLong(read.mapEpoch)
-                      .writeBoolean(read.backup)
+                      .writeBoolean(read.deputy)
                       .writeBoolean(read.smallOnly)
                       .writeBoolean(read.takesLeases));
               if (read.timeoutMillis != NO_TIMEOUT) {
@@ -73,18 +73,18 @@ public sealed interface Request extends CacheMessage {
                     WarrantyField.read(in)));
 
     /** A read that takes values of any size, and no lease unasked, and has no timeout. */
-    public Read(long mapEpoch, boolean backup, AskBatch asks) {
-      this(mapEpoch, backup, false, false, asks, NO_TIMEOUT, 0);
+    public Read(long mapEpoch, boolean deputy, AskBatch asks) {
+      this(mapEpoch, deputy, false, false, asks, NO_TIMEOUT, 0);
     }
 
     /** Whether its keys also wait at their owner, which is only slow. */
     public boolean isHedge() {
-      return backup && smallOnly;
+      return deputy && smallOnly;
     }
 
     public Read withAsks(AskBatch others) {
       return new Read(
-          mapEpoch, backup, smallOnly, takesLeases, others, timeoutMillis, warrantyNanos);
+          mapEpoch, deputy, smallOnly, takesLeases, others, timeoutMillis, warrantyNanos);
     }
   }
 
@@ -261,7 +261,7 @@ public sealed interface Request extends CacheMessage {
 
   /**
    * The owner of {@code position} has not answered this client for a second or more, and {@code
-   * keys} of its keys have gone to backups since the last complaint (L8). No reply.
+   * keys} of its keys have gone to deputies since the last complaint (L8). No reply.
    */
   @Tag(30)
   record Complaint(long position, int keys) implements Request {}

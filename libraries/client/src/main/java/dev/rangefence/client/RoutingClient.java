@@ -338,7 +338,7 @@ final class RoutingClient implements RangefenceClient {
   }
 
   /**
-   * Reads a key whose write is stuck. The read goes to the key's backup, and that is how the
+   * Reads a key whose write is stuck. The read goes to the key's deputy, and that is how the
    * cluster learns of an owner that renews its lease but is cut off from its clients (L8).
    */
   private void reportOwnerOut(Key key) {

@@ -269,7 +269,7 @@ final class FakeCluster {
       boolean lease = offersLeases || read.asks().wantsLease(index);
       long version = get(key).version().value();
       long ageNanos = world.nowNanos() - changedNanos.getOrDefault(key, 0L);
-      if (!owns(key) && !read.backup()) {
+      if (!owns(key) && !read.deputy()) {
         return one.declined(index, Refusal.WRONG_OWNER);
       } else if (version == 0) {
         return one.absent(index, lease, ageNanos);
@@ -288,7 +288,7 @@ final class FakeCluster {
       AnswerBatch one = new AnswerBatch(1);
       PageRequest page = ask.in(read);
       Prefix prefix = page.prefix();
-      if (!owns(prefix.asKey()) && !read.backup()) {
+      if (!owns(prefix.asKey()) && !read.deputy()) {
         return one.declined(ask.index(), Refusal.WRONG_OWNER);
       }
       long sinceNanos =

@@ -45,14 +45,14 @@ final class ListingTest {
   }
 
   @Test
-  void aBackupListsForAnOwnerThatIsSilentOrCutOffFromStorage() {
+  void aDeputyListsForAnOwnerThatIsSilentOrCutOffFromStorage() {
     cluster.set(A, "v");
     cluster.refusing.put("a", Refusal.UNAVAILABLE);
     assertThat(world.await(client.listAsync(PREFIX)).keys()).containsExactly(A);
 
     cluster.process("a").pause();
     assertThat(world.await(client.listAsync(PREFIX)).keys()).containsExactly(A);
-    assertThat(readsOfPages().filter(Request.Read::backup)).hasSize(2);
+    assertThat(readsOfPages().filter(Request.Read::deputy)).hasSize(2);
   }
 
   @Test

@@ -66,7 +66,7 @@ class ReadsTest {
   private long largeValuesAskedFor() {
     return cluster
         .heard(Request.Read.class)
-        .filter(read -> !read.smallOnly() && !read.backup())
+        .filter(read -> !read.smallOnly() && !read.deputy())
         .count();
   }
 
@@ -110,7 +110,7 @@ class ReadsTest {
   }
 
   @Test
-  void aLargeValueThatIsSlowToArriveIsNotAskedOfTheBackup() {
+  void aLargeValueThatIsSlowToArriveIsNotAskedOfTheDeputy() {
     CompletableFuture<List<Versioned>> large = client.getAllAsync(largeValues(1));
     world.runUntil(() -> largeValuesAskedFor() > 0, ofMillis(100));
     world.wires().hold("a", "app");
@@ -118,7 +118,7 @@ class ReadsTest {
     world.wires().heal();
 
     assertThat(world.await(large)).hasSize(1);
-    assertThat(cluster.heard(Request.Read.class)).noneMatch(Request.Read::backup);
+    assertThat(cluster.heard(Request.Read.class)).noneMatch(Request.Read::deputy);
   }
 
   @Test
@@ -228,7 +228,7 @@ class ReadsTest {
 
   @Test
   void readsForAServerThatIsBehindGatherInOneRequest() {
-    List.of("b", "c").forEach(backup -> cluster.refusing.put(backup, Refusal.UNAVAILABLE));
+    List.of("b", "c").forEach(deputy -> cluster.refusing.put(deputy, Refusal.UNAVAILABLE));
     world.wires().hold("a", "app");
     List<CompletableFuture<Versioned>> reads = readEvery10Millis(5);
     world.wires().heal();
@@ -237,7 +237,7 @@ class ReadsTest {
     assertThat(
             cluster
                 .heard(Request.Read.class)
-                .filter(read -> !read.backup())
+                .filter(read -> !read.deputy())
                 .map(read -> read.asks().size()))
         .as("the second follows in case a packet was lost")
         .containsExactly(1, 1, 3);
@@ -325,7 +325,7 @@ class ReadsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"killed", "paused", "deaf", "mute"})
-  void readsResumeThroughTheBackupWithin250MsOfAnOwnerBeing(String fault) {
+  void readsResumeThroughTheDeputyWithin250MsOfAnOwnerBeing(String fault) {
     read(X);
     switch (fault) {
       case "killed" -> cluster.process("a").crash();
@@ -350,7 +350,7 @@ class ReadsTest {
   }
 
   @Test
-  void readsGoOnWithOwnerAndBackupBothDownAndReturnToTheOwner() {
+  void readsGoOnWithOwnerAndDeputyBothDownAndReturnToTheOwner() {
     for (String other : List.of("b", "c")) {
       cluster.process("a").crash();
       cluster.process(other).crash();
@@ -408,7 +408,7 @@ class ReadsTest {
     assertThat(failureOf(client.getAllAsync(List.of(X))).reason()).isEqualTo(Reason.OVERLOADED);
     assertThat(cluster.heard(Request.Read.class))
         .hasSizeLessThan(15)
-        .noneMatch(Request.Read::backup);
+        .noneMatch(Request.Read::deputy);
   }
 
   @Test

@@ -28,7 +28,7 @@ class SecondReadsTest {
   }
 
   @Test
-  void theBackupAnswersForASlowOwnerAndThenAtOnceUntilThatCatchesUp() {
+  void theDeputyAnswersForASlowOwnerAndThenAtOnceUntilThatCatchesUp() {
     cluster.process("a").pause();
     CompletableFuture<Versioned> first = client.getAsync(X);
     world.runUntil(first::isDone, ofMillis(55));
@@ -39,7 +39,7 @@ class SecondReadsTest {
     cluster.process("a").resume();
     world.runFor(ofMillis(3));
     world.await(client.getAsync(X));
-    assertThat(keysAtBackups()).isEqualTo(2);
+    assertThat(keysAtDeputies()).isEqualTo(2);
   }
 
   @Test
@@ -48,14 +48,14 @@ class SecondReadsTest {
     for (int i = 0; i < 500; i++) {
       world.await(client.getAsync(X));
     }
-    assertThat(keysAtBackups()).isZero();
+    assertThat(keysAtDeputies()).isZero();
   }
 
   @Test
-  void anOwnerThatStaysSlowCostsItsBackupsOneKeyInTwenty() {
+  void anOwnerThatStaysSlowCostsItsDeputiesOneKeyInTwenty() {
     int reads = 20_000;
     readThroughStutters(reads);
-    assertThat(keysAtBackups()).isBetween(reads / 25, 256 + reads / 20);
+    assertThat(keysAtDeputies()).isBetween(reads / 25, 256 + reads / 20);
   }
 
   private void readThroughStutters(int reads) {
@@ -71,11 +71,11 @@ class SecondReadsTest {
   }
 
   @Test
-  void backupsThatDoNotAnswerFirstAreAskedForOneKeyIn200() {
+  void deputiesThatDoNotAnswerFirstAreAskedForOneKeyIn200() {
     cluster.refusing.put("b", Refusal.UNAVAILABLE);
     cluster.refusing.put("c", Refusal.UNAVAILABLE);
     readThroughStutters(20_000);
-    assertThat(keysAtBackups()).isBetween(256, 256 + 20_000 / 200);
+    assertThat(keysAtDeputies()).isBetween(256, 256 + 20_000 / 200);
   }
 
   @Test
@@ -85,7 +85,7 @@ class SecondReadsTest {
       cluster.process("a").resume();
       world.runFor(ofMillis(5));
     }
-    assertThat(keysAtBackups()).isGreaterThan(50);
+    assertThat(keysAtDeputies()).isGreaterThan(50);
     assertThat(cluster.heard(Request.Complaint.class)).isEmpty();
 
     readWithOwnerPaused(4000);
@@ -115,7 +115,7 @@ class SecondReadsTest {
   }
 
   @Test
-  void aBackupsRefusalDoesNotFailWhatTheOwnerThenAnswers() {
+  void aDeputiesRefusalDoesNotFailWhatTheOwnerThenAnswers() {
     cluster.refusing.put("b", Refusal.STORAGE_ERROR);
     cluster.refusing.put("c", Refusal.STORAGE_ERROR);
     cluster.process("a").pause();
@@ -124,13 +124,13 @@ class SecondReadsTest {
     cluster.process("a").resume();
 
     assertThat(world.await(read)).isEqualTo(cluster.get(X));
-    assertThat(keysAtBackups()).isEqualTo(1);
+    assertThat(keysAtDeputies()).isEqualTo(1);
   }
 
-  private int keysAtBackups() {
+  private int keysAtDeputies() {
     return cluster
         .heard(Request.Read.class)
-        .filter(Request.Read::backup)
+        .filter(Request.Read::deputy)
         .mapToInt(read -> read.asks().size())
         .sum();
   }

@@ -43,7 +43,7 @@ class StallTest {
     cluster.world.runFor(ofSeconds(1));
 
     assertThat(reads).allMatch(read -> read.isDone() && !read.isCompletedExceptionally());
-    assertThat(keysAtBackups()).isBetween(1, 300);
+    assertThat(keysAtDeputies()).isBetween(1, 300);
   }
 
   @Test
@@ -76,13 +76,13 @@ class StallTest {
     cluster.loopDelayNanos = ofMillis(60).toNanos();
     readFromEach(ofMillis(900));
     readFromEach(Duration.ZERO);
-    int before = keysAtBackups();
+    int before = keysAtDeputies();
     cluster.process("a").pause();
     for (int i = 0; i < 1500; i++) {
       reads.add(client.getAsync(Key.of("k" + i)));
       cluster.world.runFor(ofMillis(1));
     }
-    return keysAtBackups() - before;
+    return keysAtDeputies() - before;
   }
 
   @Test
@@ -111,10 +111,10 @@ class StallTest {
     }
   }
 
-  private int keysAtBackups() {
+  private int keysAtDeputies() {
     return cluster
         .heard(Request.Read.class)
-        .filter(Request.Read::backup)
+        .filter(Request.Read::deputy)
         .mapToInt(read -> read.asks().size())
         .sum();
   }

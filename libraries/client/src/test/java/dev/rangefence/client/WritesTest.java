@@ -90,12 +90,12 @@ class WritesTest {
   void aWriteWaitsOutAnOwnerKnownToBeSilentThoughItWasTheSourceOfTheMap() {
     cluster.process("a").pause();
     world.await(client.getAsync(KEY));
-    world.runFor(ofMillis(140)); // The backup has answered before the owner counts as silent.
+    world.runFor(ofMillis(140)); // The deputy has answered before the owner counts as silent.
     cluster.heard.clear();
     CompletableFuture<WriteOutcome> outcome = write();
     world.runFor(ofSeconds(6));
 
-    assertThat(cluster.heard(Request.Read.class)).isNotEmpty().allMatch(Request.Read::backup);
+    assertThat(cluster.heard(Request.Read.class)).isNotEmpty().allMatch(Request.Read::deputy);
     cluster.moveAllTo("c");
     world.runUntil(outcome::isDone, ofMillis(300));
     assertThat(outcome.join()).isInstanceOf(Committed.class);

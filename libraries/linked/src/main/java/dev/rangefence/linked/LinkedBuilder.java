@@ -62,7 +62,7 @@ public final class LinkedBuilder {
     return this;
   }
 
-  /** The rack or data centre, so that this server's keys get their backup in another. */
+  /** The rack or data centre, so that this server's keys get their deputy in another. */
   public LinkedBuilder zone(String zone) {
     this.zone = zone;
     return this;

@@ -187,7 +187,7 @@ final class LocalReads {
 
   /** A compressed value cannot be read where it lies, so it is fetched. */
   private boolean isReadableAt(long place) {
-    return place != NOWHERE && !Compression.isMarked(cache.entries().at(place).header());
+    return place != NOWHERE && !Compression.isFlagged(cache.entries().at(place).header());
   }
 
   /**

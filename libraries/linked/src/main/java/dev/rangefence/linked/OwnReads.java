@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks this process's own server, with no socket between, for keys that are no hits: most are being
  * written (C5), and the rest are misses. It makes one short attempt. Whatever is declined or slow
- * is left to the client, which has the retries, the backups and the timeouts.
+ * is left to the client, which has the retries, the deputies and the timeouts.
  */
 final class OwnReads {
-  /** A read gets between one and two of these. The client would then ask a backup. */
+  /** A read gets between one and two of these. The client would then ask a deputy. */
   static final Duration PATIENCE = Duration.ofMillis(20);
 
   private static final int MAX_OPEN = 1 << 14;

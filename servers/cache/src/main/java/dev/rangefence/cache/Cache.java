@@ -24,7 +24,7 @@ import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.cache.stats.KeySamples;
 import dev.rangefence.cache.stats.Latencies;
 import dev.rangefence.cache.stats.StatsGatherer;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Invariant;
@@ -268,14 +268,14 @@ public final class Cache {
     }
 
     @Override
-    public void leaving(Claim claim, List<Tenure.Run> tenures) {
-      donor.leaving(claim, tenures);
+    public void leaving(Deed deed, List<Tenure.Run> tenures) {
+      donor.leaving(deed, tenures);
     }
 
     @Override
-    public void returning(Claim claim, Runnable done) {
-      donor.leaving(claim, List.of());
-      shards.awaitWrites(claim.interval()).thenRun(done);
+    public void returning(Deed deed, Runnable done) {
+      donor.leaving(deed, List.of());
+      shards.awaitWrites(deed.interval()).thenRun(done);
     }
 
     @Override

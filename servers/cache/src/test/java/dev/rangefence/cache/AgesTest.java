@@ -20,9 +20,9 @@ import org.junit.jupiter.api.Test;
 class AgesTest extends Story {
   private static final Duration WAIT = ofSeconds(1);
 
-  private RawClient.Answer ask(RawClient asker, boolean backup, String key) {
+  private RawClient.Answer ask(RawClient asker, boolean deputy, String key) {
     RawClient.Ask ask = new RawClient.Ask(Key.of(key), Version.ABSENT, false);
-    return await(asker.read(backup, List.of(ask)).getFirst());
+    return await(asker.read(deputy, List.of(ask)).getFirst());
   }
 
   /** A tenth is taken off, and a hand-over takes another. */
@@ -100,7 +100,7 @@ class AgesTest extends Story {
   }
 
   @Test
-  void aBackupCountsFromWhenItFirstSawTheSameValueOrTheSameAbsence() {
+  void aDeputyCountsFromWhenItFirstSawTheSameValueOrTheSameAbsence() {
     committed(client.put("k", "v"));
     RawClient ofB = clientOf(b);
     for (String key : List.of("k", "none", "none", "flickers", "flickers")) {

@@ -52,7 +52,7 @@ final class ClosedClusterTest extends Story {
     loader.process.appearAs(
         new Peer("simulated", Loading.CLIENT_NAME, Role.CLIENT, Set.of(Right.READ, Right.WRITE)));
 
-    assertThat(refusalOf(loader.put(Loading.MARKS.getFirst().toUtf8(), "opened")))
+    assertThat(refusalOf(loader.put(Loading.BANNERS.getFirst().toUtf8(), "opened")))
         .isEqualTo(Refusal.FORBIDDEN);
     assertThat(refusalOf(loader.put("k", "v"))).isEqualTo(Refusal.FORBIDDEN);
     assertThat(refusalOf(loader.call(SCAN))).isEqualTo(Refusal.FORBIDDEN);
@@ -104,9 +104,9 @@ final class ClosedClusterTest extends Story {
   }
 
   @Test
-  void noApplicationWritesAKeyThatBackupsWouldLeaveOut() {
+  void noApplicationWritesAKeyThatDeputiesWouldLeaveOut() {
     a.owner().openness = Openness.OPEN;
-    String hidden = Loading.MARKS.getFirst().toUtf8() + "mine";
+    String hidden = Loading.BANNERS.getFirst().toUtf8() + "mine";
     RawClient gateway = new RawClient(world.process("gateway", Role.GATEWAY), "a", a.clock());
 
     assertThat(refusalOf(client.put(hidden, "v"))).isEqualTo(Refusal.FORBIDDEN);

@@ -17,10 +17,10 @@ final class HedgesTest extends Story {
   @BeforeEach
   void spendTheBudget() {
     reader.smallOnly = true;
-    assertThat(askBackup(300)).containsOnly("absent");
+    assertThat(askDeputy(300)).containsOnly("absent");
   }
 
-  private List<String> askBackup(int keys) {
+  private List<String> askDeputy(int keys) {
     List<RawClient.Ask> asks =
         IntStream.range(0, keys)
             .mapToObj(i -> new RawClient.Ask(Key.of("k" + i), Version.ABSENT, false))
@@ -30,23 +30,23 @@ final class HedgesTest extends Story {
 
   @Test
   void itRefusesFurtherHedgesUntilThoseKeysArePaidFor() {
-    assertThat(askBackup(2)).containsOnly("OVERLOADED");
+    assertThat(askDeputy(2)).containsOnly("OVERLOADED");
 
     world.runFor(ofMillis(300));
-    assertThat(askBackup(2)).containsOnly("absent");
+    assertThat(askDeputy(2)).containsOnly("absent");
   }
 
   @Test
   void itStillStandsInForASilentOwner() {
     reader.smallOnly = false;
 
-    assertThat(askBackup(2)).containsOnly("absent");
+    assertThat(askDeputy(2)).containsOnly("absent");
   }
 
   @Test
   void itStillAnswersAKeyThatTheClientInsistsOn() {
     reader.retry();
 
-    assertThat(askBackup(2)).containsExactly("OVERLOADED", "absent");
+    assertThat(askDeputy(2)).containsExactly("OVERLOADED", "absent");
   }
 }

@@ -205,9 +205,9 @@ final class ListingsTest extends Story {
   }
 
   @Test
-  void aBackupsReadersShareOnlyAFetchThatWasSentAfterTheyCame() {
-    RawClient atBackup = clientOf(b);
-    Supplier<CompletableFuture<Listed>> ask = () -> atBackup.page(FIRST_PAGE, true, false);
+  void aDeputiesReadersShareOnlyAFetchThatWasSentAfterTheyCame() {
+    RawClient atDeputy = clientOf(b);
+    Supplier<CompletableFuture<Listed>> ask = () -> atDeputy.page(FIRST_PAGE, true, false);
     Runnable letListReturn = b.stores().lists.shut();
     CompletableFuture<Listed> early = ask.get();
     settle();
@@ -223,9 +223,9 @@ final class ListingsTest extends Story {
   }
 
   @Test
-  void aBackupGivesAPageAnAgeOnlyIfNoKeyCameAndWent() {
-    RawClient atBackup = clientOf(b);
-    Supplier<CompletableFuture<Listed>> ask = () -> atBackup.page(FIRST_PAGE, true, true);
+  void aDeputyGivesAPageAnAgeOnlyIfNoKeyCameAndWent() {
+    RawClient atDeputy = clientOf(b);
+    Supplier<CompletableFuture<Listed>> ask = () -> atDeputy.page(FIRST_PAGE, true, true);
     long half = Duration.ofMillis(500).toNanos();
     committed(client.put(PREFIX + "a", "v"));
     await(ask.get());
@@ -243,9 +243,9 @@ final class ListingsTest extends Story {
   }
 
   @Test
-  void aBackupGivesAPageNoAgeIfTheOnlyKeyAfterItWentAndCameBack() {
-    RawClient atBackup = clientOf(b);
-    Supplier<CompletableFuture<Listed>> ask = () -> atBackup.page(page(null, 1), true, true);
+  void aDeputyGivesAPageNoAgeIfTheOnlyKeyAfterItWentAndCameBack() {
+    RawClient atDeputy = clientOf(b);
+    Supplier<CompletableFuture<Listed>> ask = () -> atDeputy.page(page(null, 1), true, true);
     committed(client.put(PREFIX + "a", "v"));
     committed(client.put(PREFIX + "b", "v"));
     assertThat(names(ask.get())).containsExactly("a", "...");

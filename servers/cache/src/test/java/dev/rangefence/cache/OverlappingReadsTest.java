@@ -87,7 +87,7 @@ class OverlappingReadsTest extends Story {
   }
 
   @Test
-  void aReaderWhoCameAfterABackupShowedTheWriteSharesNoEarlierQuestion() {
+  void aReaderWhoCameAfterADeputyShowedTheWriteSharesNoEarlierQuestion() {
     storage.holdWrites();
     a.stores().writes.shut();
     client.put("k", "new");

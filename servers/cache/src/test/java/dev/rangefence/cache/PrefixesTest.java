@@ -127,7 +127,7 @@ final class PrefixesTest extends Story {
   }
 
   @Test
-  void soDoesOneThatABackupPassesOn() {
+  void soDoesOneThatADeputyPassesOn() {
     RawClient ofB = clientOf(b);
     ofB.restrictTo("sales/");
     for (int reader = 1; reader <= 2; reader++) { // The first only opens the link.
@@ -166,7 +166,7 @@ final class PrefixesTest extends Story {
   }
 
   @Test
-  void aComplaintCountsOnlyBesideABackupReadOfOneOfItsUsersKeys() {
+  void aComplaintCountsOnlyBesideADeputyReadOfOneOfItsUsersKeys() {
     RawClient ofB = clientOf(b);
     ofB.restrictTo("sales/");
     for (String name : List.of("hr/k", "sales/first", "sales/second")) {

@@ -130,18 +130,18 @@ final class RawClient implements Receiver<CacheMessage> {
         .getFirst();
   }
 
-  Request askFor(PageRequest page, boolean backup, boolean wantsAge) {
+  Request askFor(PageRequest page, boolean deputy, boolean wantsAge) {
     return new Request.ReadWithPages(
         PAGE_SECRET,
         wantsAge,
         List.of(new Request.PageAsk(0, page.after(), page.limit())),
-        new Request.Read(mapEpoch, backup, new AskBatch(1).add(page.prefix().asKey(), 0, false)));
+        new Request.Read(mapEpoch, deputy, new AskBatch(1).add(page.prefix().asKey(), 0, false)));
   }
 
-  CompletableFuture<Listed> page(PageRequest page, boolean backup, boolean wantsAge) {
+  CompletableFuture<Listed> page(PageRequest page, boolean deputy, boolean wantsAge) {
     CompletableFuture<Listed> listed = new CompletableFuture<>();
     send(
-        askFor(page, backup, wantsAge),
+        askFor(page, deputy, wantsAge),
         reply -> {
           AnswerBatch one = ((Reply.Answers) reply).answers();
           if (one.size() > 0) {
@@ -179,12 +179,12 @@ final class RawClient implements Receiver<CacheMessage> {
     return read(false, asks, read -> new Request.ReadWithPages(PAGE_SECRET, true, pages, read));
   }
 
-  List<CompletableFuture<Answer>> read(boolean backup, List<Ask> asks) {
-    return read(backup, asks, read -> read);
+  List<CompletableFuture<Answer>> read(boolean deputy, List<Ask> asks) {
+    return read(deputy, asks, read -> read);
   }
 
   private List<CompletableFuture<Answer>> read(
-      boolean backup, List<Ask> asks, Function<Request.Read, Request> wrap) {
+      boolean deputy, List<Ask> asks, Function<Request.Read, Request> wrap) {
     List<CompletableFuture<Answer>> answers =
         asks.stream().map(_ -> new CompletableFuture<Answer>()).toList();
     AskBatch batch = new AskBatch(asks.size());
@@ -195,7 +195,7 @@ final class RawClient implements Receiver<CacheMessage> {
     send(
         wrap.apply(
             new Request.Read(
-                mapEpoch, backup, smallOnly, takesLeases, batch, timeoutMillis, warrantyNanos)),
+                mapEpoch, deputy, smallOnly, takesLeases, batch, timeoutMillis, warrantyNanos)),
         reply -> {
           Reply.Answers frame = (Reply.Answers) reply;
           lastLeaseNanos = frame.leaseNanos();

@@ -107,7 +107,7 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void anOwnerThatIsCutOffSendsItsReadersToTheBackupAtOnce() {
+  void anOwnerThatIsCutOffSendsItsReadersToTheDeputyAtOnce() {
     seed("k", "v");
     a.stores().reads.shut();
     a.owner().cutOff(b.identity());
@@ -118,11 +118,11 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void anOwnerThatLosesOnlyStorageSendsItsMissesToTheBackupUntilStorageAnswers() {
+  void anOwnerThatLosesOnlyStorageSendsItsMissesToTheDeputyUntilStorageAnswers() {
     seed("hit", "h");
     seed("k", "v");
     await(client.get("hit"));
-    a.owner().showBackup(b.identity());
+    a.owner().showDeputy(b.identity());
     Runnable letReadsReturn = a.stores().reads.shut();
     CompletableFuture<String> first = client.get("k");
     world.runFor(Duration.ofMillis(400));
@@ -143,7 +143,7 @@ final class ReadsTest extends Story {
   @Test
   void soDoesOneThatHasReleasedTheRangeAndIsStillOnTheMap() {
     seed("k", "v");
-    a.owner().showBackup(b.identity());
+    a.owner().showDeputy(b.identity());
     await(a.owner().beginRelease());
     a.owner().release();
     a.stores().reads.shut();
@@ -208,7 +208,7 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void backupReadsAreMergedButNeverWithOneThatWasSentBeforeThem() {
+  void deputyReadsAreMergedButNeverWithOneThatWasSentBeforeThem() {
     committed(client.put("k", "old"));
     RawClient ofB = clientOf(b);
     Runnable letReadReturn = b.stores().reads.shut();
@@ -229,7 +229,7 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void aBackupReadsAValueOnceAndAfterThatOnlyAsksWhetherItHasChanged() {
+  void aDeputyReadsAValueOnceAndAfterThatOnlyAsksWhetherItHasChanged() {
     RawClient ofB = clientOf(b);
     for (String value : Arrays.asList("first", "second", null, "third")) {
       committed(client.put("k", value));
@@ -243,7 +243,7 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void aBackupConfirmsAClientsCopyWithoutReadingTheValue() {
+  void aDeputyConfirmsAClientsCopyWithoutReadingTheValue() {
     Version old = committed(client.put("k", "old"));
     Version latest = committed(client.put("k", "new"));
     RawClient ofB = clientOf(b);
@@ -267,7 +267,7 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void aBackupReadsKeysOneByOneIfTheirBatchOfVersionsStalls() {
+  void aDeputyReadsKeysOneByOneIfTheirBatchOfVersionsStalls() {
     committed(client.put("k", "old"));
     RawClient ofB = clientOf(b);
     await(ofB.get("k"));
@@ -325,7 +325,7 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void whatABackupReadIsAHitOnlyOnceItOwnsTheKeyAndStorageHasConfirmedIt() {
+  void whatADeputyReadIsAHitOnlyOnceItOwnsTheKeyAndStorageHasConfirmedIt() {
     committed(client.put("same", "kept"));
     committed(client.put("changed", "old"));
     clientOf(b).getAll("same", "changed").forEach(this::await);
@@ -419,7 +419,7 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void aBackupDropsTheQueuedReadsOfALinkThatHasClosed() {
+  void aDeputyDropsTheQueuedReadsOfALinkThatHasClosed() {
     RawClient leaving = clientOf(b);
     Runnable storageSpeedsUp = b.stores().reads.shut();
     leaving.read(
@@ -443,7 +443,7 @@ final class ReadsTest extends Story {
         Arrays.stream(keys("other", 100)).filter(key -> loopOf(key) != loopOf("k")).toList();
     elsewhere.forEach(key -> seed(key, "o"));
     seed("k", "v");
-    a.owner().showBackup(b.identity());
+    a.owner().showDeputy(b.identity());
     Runnable letReadsReturn = a.stores().reads.shut();
     CompletableFuture<String> slow = client.get("k");
     settle();

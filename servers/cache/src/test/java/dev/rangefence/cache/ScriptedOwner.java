@@ -5,7 +5,7 @@ import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cache.owner.Tenure;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
@@ -86,7 +86,7 @@ final class ScriptedOwner implements Ownership {
 
   void release() {
     dataPath.leaving(
-        new Claim(Interval.ALL, token), List.of(new Tenure.Run(Interval.ALL, tenure.id())));
+        new Deed(Interval.ALL, token), List.of(new Tenure.Run(Interval.ALL, tenure.id())));
     endTenure();
   }
 
@@ -176,15 +176,15 @@ final class ScriptedOwner implements Ownership {
     token = null;
   }
 
-  /** Cuts it off, with {@code backup} in its map. */
-  void showBackup(CacheServer backup) {
+  /** Cuts it off, with {@code deputy} in its map. */
+  void showDeputy(CacheServer deputy) {
     map =
         map.apply(
-            new MapUpdate(map.epoch(), map.epoch() + 1, List.of(backup), List.of(), List.of()));
+            new MapUpdate(map.epoch(), map.epoch() + 1, List.of(deputy), List.of(), List.of()));
   }
 
-  void cutOff(CacheServer backup) {
-    showBackup(backup);
+  void cutOff(CacheServer deputy) {
+    showDeputy(deputy);
     cutOff = true;
     setLeaseLeft(Duration.ZERO);
   }

@@ -31,7 +31,7 @@ import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.raft.Consensus;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Replica;
@@ -182,8 +182,8 @@ public final class Controller {
 
   /** Hears what a storage node remembers, and says what it is to remember now. For any thread. */
   public ControllerLog exchangeLog(ControllerLog remembered) {
-    logWitnesses.hear(new LogPosition(remembered.term(), remembered.index()));
-    LogPosition applied = replica.position();
+    logWitnesses.hear(new LogPoint(remembered.term(), remembered.index()));
+    LogPoint applied = replica.point();
     WitnessState state = witnessState();
     return replica.leading() && state.halt() == null && state.vouchedTerm() == applied.term()
         ? new ControllerLog(applied.term(), applied.index())
@@ -315,7 +315,7 @@ public final class Controller {
             : new LeaseMessage.Halted(advise(halt));
     return (call, message) -> {
       if (message instanceof LeaseMessage.Hello hello) {
-        logWitnesses.hear(new LogPosition(hello.seen().raftTerm(), hello.seen().index()));
+        logWitnesses.hear(new LogPoint(hello.seen().raftTerm(), hello.seen().index()));
         if (!sawVouchedLeader) {
           absentees.onGreeting(hello.self().id());
         }
@@ -444,7 +444,7 @@ public final class Controller {
     @Override
     public void onLead() {
       LOG.log(Level.INFO, "this controller now leads");
-      absentVoters.onLead(replica.onEveryVoter(replica.position()));
+      absentVoters.onLead(replica.onEveryVoter(replica.point()));
       witness =
           new StorageWitness(
               new LeaderTerm(replica, loop),

@@ -69,7 +69,7 @@ final class AdoptionPlanner {
               ? Fate.Kind.RETIRED
               : Fate.Kind.NONE;
       return reports.ends.isKept(id, lead)
-          ? List.of(Decision.Witnessed.of(new Fate(id, fate, term).asMark()), new EndGroup(id))
+          ? List.of(Decision.Witnessed.of(new Fate(id, fate, term).asPoint()), new EndGroup(id))
           : List.of();
     } else if (planned == null
         ? new HandOvers(reports).awaitsFormerOwner(id, lead)

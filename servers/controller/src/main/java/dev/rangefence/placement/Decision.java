@@ -2,7 +2,7 @@ package dev.rangefence.placement;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.codec.Tag;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.TabletRoute;
 import java.util.List;
 
@@ -31,12 +31,12 @@ sealed interface Decision {
   @Tag(5)
   record Learn(List<TabletRoute> tablets) implements Decision {}
 
-  /** Marks that have risen, and witnesses that have come or gone. */
+  /** Points that have risen, and witnesses that have come or gone. */
   @Tag(6)
-  record Witnessed(List<GroupMark> marks, List<String> joined, List<String> left)
+  record Witnessed(List<GroupPoint> points, List<String> joined, List<String> left)
       implements Decision {
-    static Witnessed of(GroupMark mark) {
-      return new Witnessed(List.of(mark), List.of(), List.of());
+    static Witnessed of(GroupPoint point) {
+      return new Witnessed(List.of(point), List.of(), List.of());
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.rangefence.placement;
 
 import dev.rangefence.store.directory.Fate;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +18,9 @@ record Dispute(List<Fate> groups, @Nullable Predecessor older) {
   }
 
   /** Names this very dispute, so that an operator ends only what was shown. */
-  List<GroupMark> asMarks() {
+  List<GroupPoint> asPoints() {
     return Stream.concat(
-            groups.stream().map(Fate::asMark), Stream.ofNullable(older).map(Predecessor::asMark))
+            groups.stream().map(Fate::asPoint), Stream.ofNullable(older).map(Predecessor::asPoint))
         .toList();
   }
 

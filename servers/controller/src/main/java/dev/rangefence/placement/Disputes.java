@@ -11,7 +11,7 @@ import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupEnd;
 import dev.rangefence.store.directory.GroupEnds;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.NodeMessage.GetHoldings;
 import dev.rangefence.store.directory.NodeMessage.Holdings;
 import dev.rangefence.store.directory.Order;
@@ -68,14 +68,14 @@ final class Disputes {
     this.plan = reports.plan;
   }
 
-  /** Takes a witness's marks. */
-  void hear(Peer witness, List<GroupMark> marks) {
-    for (GroupMark mark : marks) {
-      if (mark.index() > 0 && !plan.knows(mark.group())) {
+  /** Takes a witness's points. */
+  void hear(Peer witness, List<GroupPoint> points) {
+    for (GroupPoint point : points) {
+      if (point.index() > 0 && !plan.knows(point.group())) {
         if (witness.role() == Role.CACHE) {
-          usedByCaches.put(mark.group(), witness.name());
+          usedByCaches.put(point.group(), witness.name());
         } else if (witness.role() == Role.STORAGE) {
-          seenByStorage.add(mark.group());
+          seenByStorage.add(point.group());
         }
       }
     }
@@ -110,19 +110,19 @@ final class Disputes {
 
   /** Commits {@code fate} unless the plan has as much, and yields what the plan then has. */
   CompletableFuture<Fate> record(Fate fate) {
-    return raise(fate.asMark()).thenApply(_ -> plan.fateOf(fate.group()));
+    return raise(fate.asPoint()).thenApply(_ -> plan.fateOf(fate.group()));
   }
 
-  private CompletableFuture<Void> raise(GroupMark mark) {
-    return plan.markOf(mark.group()).reaches(mark)
+  private CompletableFuture<Void> raise(GroupPoint point) {
+    return plan.pointOf(point.group()).reaches(point)
         ? completedFuture(null)
-        : leader.decide(Decision.Witnessed.of(mark));
+        : leader.decide(Decision.Witnessed.of(point));
   }
 
   /** Keeps what the plan knows of a group that it is about to end without a retirement. */
   void noteEnding(int group) {
     Fate fate = plan.fateOf(group);
-    GroupMark last = plan.markOf(group);
+    GroupPoint last = plan.pointOf(group);
     if (plan.groups.containsKey(group)
         && !reports.everyLead().containsKey(group)
         && !reports.ends.known.haveOnlyAStandIn(group)) {
@@ -138,7 +138,7 @@ final class Disputes {
    * entry that the group lacked at its end starts a dispute. A node asks twice: with its replica's
    * entry, and then with its entry of the controllers' log, for the stand-in.
    */
-  boolean maySetAside(GroupMark entry) {
+  boolean maySetAside(GroupPoint entry) {
     int group = Math.abs(entry.group());
     Fate fate = plan.fateOf(group);
     GroupEnds ends = reports.ends.known;
@@ -167,7 +167,7 @@ final class Disputes {
 
   /** Says that this cluster starts without any keys. */
   void awaitPredecessor() {
-    raise(new Predecessor(Predecessor.Standing.AWAITED, 0).asMark());
+    raise(new Predecessor(Predecessor.Standing.AWAITED, 0).asPoint());
   }
 
   /** Takes the word of a storage node that has the data of an older cluster. */
@@ -175,7 +175,7 @@ final class Disputes {
     if (plan.predecessor().standing() != Predecessor.Standing.IGNORED
         && cluster.foundedMillis() >= plan.predecessor().foundedMillis()) {
       predecessorsNode = node;
-      raise(new Predecessor(Predecessor.Standing.HEARD, cluster.foundedMillis()).asMark());
+      raise(new Predecessor(Predecessor.Standing.HEARD, cluster.foundedMillis()).asPoint());
     }
   }
 
@@ -193,13 +193,13 @@ final class Disputes {
     List<CompletableFuture<Void>> steps = new ArrayList<>();
     for (Fate fate : dispute.groups()) {
       steps.add(leader.decide(new Decision.EndGroup(fate.group())));
-      steps.add(raise(fate.then(Fate.Kind.DISOWNED).asMark()));
+      steps.add(raise(fate.then(Fate.Kind.DISOWNED).asPoint()));
     }
     if (dispute.older() != null) {
       steps.add(
           raise(
               new Predecessor(Predecessor.Standing.DISOWNED, dispute.older().foundedMillis())
-                  .asMark()));
+                  .asPoint()));
     }
     return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
   }
@@ -314,7 +314,7 @@ final class Disputes {
 
   /** A recovery's order to start a tablet empty may have arrived after its disks were back. */
   private CompletableFuture<Boolean> isKept(TabletRoute stray) {
-    return Claims.mayBeAdopted(stray)
+    return Inventory.mayBeAdopted(stray)
         ? leader
             .order(stray.group(), new Order.GiveBack(stray))
             .exceptionally(_ -> null)

@@ -42,7 +42,7 @@ record HandOvers(NodeReports reports) {
     Plan plan = reports.plan;
     return plan.directory.routes(claim.bounds()).stream()
         .map(TabletRoute::group)
-        .filter(id -> id != claim.group() && !reports.ends.known.cover(plan.markOf(id)))
+        .filter(id -> id != claim.group() && !reports.ends.known.cover(plan.pointOf(id)))
         .flatMap(id -> Stream.ofNullable(plan.groups.get(id)));
   }
 

@@ -2,7 +2,7 @@ package dev.rangefence.placement;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.placement.NodeReports.Lead;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.NodeMessage.Acknowledged;
 import dev.rangefence.store.directory.NodeMessage.GetAcknowledged;
 import java.time.Duration;
@@ -14,7 +14,7 @@ import java.util.Set;
  * Examines the replicas of groups that have no keys in the plan, and no leader to say if that is
  * true (G18). One that has acknowledged more than the plan knows of starts a dispute.
  *
- * <p>The plan's mark lags, so a crash just after a group gave its last tablet away can look the
+ * <p>The plan's point lags, so a crash just after a group gave its last tablet away can look the
  * same. The dispute therefore ends once the group has a leader that agrees with the directory.
  */
 final class KeylessGroups {
@@ -76,7 +76,7 @@ final class KeylessGroups {
     }
   }
 
-  private boolean isNews(GroupMark entry) {
-    return !plan.markOf(entry.group()).reaches(entry);
+  private boolean isNews(GroupPoint entry) {
+    return !plan.pointOf(entry.group()).reaches(entry);
   }
 }

@@ -18,7 +18,7 @@ import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.FormerCluster;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
@@ -29,11 +29,11 @@ import dev.rangefence.store.directory.PlacementMessage.Duties;
 import dev.rangefence.store.directory.PlacementMessage.Failed;
 import dev.rangefence.store.directory.PlacementMessage.FindGroup;
 import dev.rangefence.store.directory.PlacementMessage.Lookup;
-import dev.rangefence.store.directory.PlacementMessage.Marks;
 import dev.rangefence.store.directory.PlacementMessage.NotLeader;
+import dev.rangefence.store.directory.PlacementMessage.Points;
 import dev.rangefence.store.directory.PlacementMessage.Report;
 import dev.rangefence.store.directory.PlacementMessage.Routes;
-import dev.rangefence.store.directory.PlacementMessage.SaveMark;
+import dev.rangefence.store.directory.PlacementMessage.SavePoint;
 import dev.rangefence.store.directory.ReportChanges;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageOverview;
@@ -167,9 +167,9 @@ public final class Placement implements AutoCloseable {
       return completedFuture(new Routes(List.of(), routesOf(Stream.of(group)), addresses()));
     } else if (leader == null) {
       return completedFuture(notLeader());
-    } else if (request instanceof Marks marks && WITNESS_ROLES.contains(caller.role())) {
-      leader.disputes.hear(caller, marks.marks());
-      return leader.witnesses.hear(caller.name(), marks);
+    } else if (request instanceof Points points && WITNESS_ROLES.contains(caller.role())) {
+      leader.disputes.hear(caller, points.points());
+      return leader.witnesses.hear(caller.name(), points);
     } else if (request instanceof Report(NodeReport report)) {
       return duties(leader, caller, report, OptionalLong.empty());
     } else if (request
@@ -189,8 +189,8 @@ public final class Placement implements AutoCloseable {
   private CompletableFuture<PlacementMessage> answerNode(
       PlacementLeader leader, Peer node, PlacementMessage request) {
     return switch (request) {
-      case SaveMark(GroupMark mark) ->
-          Fate.isOne(mark) ? record(leader, Fate.of(mark)) : leader.witnesses.keep(mark);
+      case SavePoint(GroupPoint point) ->
+          Fate.isOne(point) ? record(leader, Fate.of(point)) : leader.witnesses.keep(point);
       case PlacementMessage.Objected objection -> {
         leader.disputes.hear(node.name(), objection);
         yield completedFuture(new PlacementMessage.Done());
@@ -198,7 +198,7 @@ public final class Placement implements AutoCloseable {
       case AskWitnesses question -> leader.witnesses.ask(node.name(), question);
       case PlacementMessage.Ends ends ->
           completedFuture(leader.reports.ends.compare(node.name(), ends));
-      case PlacementMessage.Leftover(GroupMark acknowledged) ->
+      case PlacementMessage.Leftover(GroupPoint acknowledged) ->
           completedFuture(
               leader.disputes.maySetAside(acknowledged)
                   ? new PlacementMessage.Done()
@@ -226,7 +226,7 @@ public final class Placement implements AutoCloseable {
     return leader
         .disputes
         .record(fate)
-        .<PlacementMessage>thenApply(known -> new PlacementMessage.Witnessed(known.asMark()))
+        .<PlacementMessage>thenApply(known -> new PlacementMessage.Witnessed(known.asPoint()))
         .exceptionally(_ ->
             new Failed(StorageAdminException.Kind.UNAVAILABLE, "the controllers could not commit"));
   }

@@ -18,7 +18,7 @@ import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.store.directory.Directory;
 import dev.rangefence.store.directory.Fate;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletRoute;
 import java.io.IOException;
@@ -37,7 +37,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
-/** Placement's replicated state: the storage nodes, the groups, the directory and the marks. */
+/** Placement's replicated state: the storage nodes, the groups, the directory and the points. */
 final class Plan implements StateMachine<Decision, Boolean> {
   private static final int FORMAT_VERSION = 2;
   private static final String FILE = "placement";
@@ -57,11 +57,13 @@ final class Plan implements StateMachine<Decision, Boolean> {
       List<GroupPlan> groups,
       List<TabletRoute> tablets,
       List<Integer> ended,
-      List<GroupMark> marks,
+      List<GroupPoint> points,
       List<String> witnesses,
       long backupMillis) {}
 
-  /** It had no marks, and took any group that it did not list below {@code nextGroup} for ended. */
+  /**
+   * It had no points, and took any group that it did not list below {@code nextGroup} for ended.
+   */
   private record Format1(
       int format,
       int nextGroup,
@@ -83,7 +85,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
   final Map<Integer, GroupPlan> groups = new TreeMap<>();
   final Directory directory = new Directory();
   final Set<Integer> ended = new TreeSet<>();
-  final NavigableMap<Integer, GroupMark> marks = new TreeMap<>();
+  final NavigableMap<Integer, GroupPoint> points = new TreeMap<>();
   final Set<String> witnesses = new TreeSet<>();
   private final Consumer<Boolean> onLeading;
   private int nextGroup = 1;
@@ -121,34 +123,34 @@ final class Plan implements StateMachine<Decision, Boolean> {
     return groups.containsKey(group) || ended.contains(group);
   }
 
-  GroupMark markOf(int group) {
-    return marks.getOrDefault(group, GroupMark.none(group));
+  GroupPoint pointOf(int group) {
+    return points.getOrDefault(group, GroupPoint.none(group));
   }
 
   Fate fateOf(int group) {
-    return Fate.of(markOf(-group));
+    return Fate.of(pointOf(-group));
   }
 
   /**
-   * See {@link KeylessGroups}. Marks only rise, so this is kept as a count in the promise of the
-   * fate's mark, which is odd while the suspicion stands.
+   * See {@link KeylessGroups}. Points only rise, so this is kept as a count in the promise of the
+   * fate's point, which is odd while the suspicion stands.
    */
   boolean suspects(int group) {
-    return groups.containsKey(group) && markOf(-group).promisedTerm() % 2 == 1;
+    return groups.containsKey(group) && pointOf(-group).promisedTerm() % 2 == 1;
   }
 
   Decision toggleSuspicion(int group) {
-    return Decision.Witnessed.of(GroupMark.promise(-group, markOf(-group).promisedTerm() + 1));
+    return Decision.Witnessed.of(GroupPoint.promise(-group, pointOf(-group).promisedTerm() + 1));
   }
 
   Predecessor predecessor() {
-    return Predecessor.of(markOf(Predecessor.GROUP));
+    return Predecessor.of(pointOf(Predecessor.GROUP));
   }
 
   /** What shows another history than this plan's, and has not been disowned (G18). */
   Dispute dispute() {
     List<Fate> contested =
-        marks.headMap(0, false).descendingMap().values().stream()
+        points.headMap(0, false).descendingMap().values().stream()
             .map(Fate::of)
             .filter(fate ->
                 suspects(fate.group())
@@ -208,7 +210,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
       case EndGroup(int id) -> end(id);
       case Decision.KeepOnly(List<Integer> kept, int next) ->
           IntStream.range(1, next).filter(id -> !kept.contains(id)).forEach(this::end);
-      case Decision.Witnessed(List<GroupMark> risen, List<String> joined, List<String> left) -> {
+      case Decision.Witnessed(List<GroupPoint> risen, List<String> joined, List<String> left) -> {
         risen.forEach(this::raise);
         witnesses.addAll(joined);
         left.forEach(witnesses::remove);
@@ -220,7 +222,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
 
   private void end(int group) {
     groups.remove(group);
-    marks.remove(group);
+    points.remove(group);
     ended.add(group);
     noteUsed(group);
   }
@@ -232,10 +234,10 @@ final class Plan implements StateMachine<Decision, Boolean> {
   }
 
   /** A plan that was restored or rebuilt may hear of a group from a witness first. */
-  private void raise(GroupMark mark) {
-    if (!ended.contains(mark.group())) {
-      marks.merge(mark.group(), mark, GroupMark::merge);
-      noteUsed(mark.group());
+  private void raise(GroupPoint point) {
+    if (!ended.contains(point.group())) {
+      points.merge(point.group(), point, GroupPoint::merge);
+      noteUsed(point.group());
     }
   }
 
@@ -265,7 +267,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
             List.copyOf(groups.values()),
             directory.routes(Interval.ALL),
             List.copyOf(ended),
-            List.copyOf(marks.values()),
+            List.copyOf(points.values()),
             List.copyOf(witnesses),
             backupMillis);
     return folder -> {
@@ -304,7 +306,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
     groups.clear();
     directory.clear();
     ended.clear();
-    marks.clear();
+    points.clear();
     witnesses.clear();
     nextGroup = image.nextGroup();
     backupMillis = image.backupMillis();
@@ -312,7 +314,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
     image.groups().forEach(this::put);
     image.tablets().forEach(directory::learn);
     ended.addAll(image.ended());
-    image.marks().forEach(this::raise);
+    image.points().forEach(this::raise);
     witnesses.addAll(image.witnesses());
   }
 

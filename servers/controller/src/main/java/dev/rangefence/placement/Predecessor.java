@@ -1,12 +1,12 @@
 package dev.rangefence.placement;
 
 import dev.rangefence.store.directory.Fate;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import java.util.List;
 
 /**
  * How a cluster stands with older ones of its name and addresses (G18). Like a {@link Fate}, it is
- * stored as a mark, that of group 0, and only rises. So disowning one disowns all before it.
+ * stored as a point, that of group 0, and only rises. So disowning one disowns all before it.
  *
  * @param foundedMillis that of the youngest such cluster that has been heard, or 0
  */
@@ -25,11 +25,11 @@ record Predecessor(Standing standing, long foundedMillis) {
 
   private static final List<Standing> STANDINGS = List.of(Standing.values());
 
-  static Predecessor of(GroupMark mark) {
-    return new Predecessor(STANDINGS.get((int) mark.index()), mark.term());
+  static Predecessor of(GroupPoint point) {
+    return new Predecessor(STANDINGS.get((int) point.index()), point.term());
   }
 
-  GroupMark asMark() {
-    return GroupMark.at(GROUP, foundedMillis, STANDINGS.indexOf(standing));
+  GroupPoint asPoint() {
+    return GroupPoint.at(GROUP, foundedMillis, STANDINGS.indexOf(standing));
   }
 }

@@ -162,8 +162,9 @@ final class Reconciler {
       wentOnInDoubt = false;
       namedInDoubt.clear();
     }
-    Claims claims = new Claims(answers);
-    List<TabletRoute> lapsed = claims.routes().stream().filter(this::mayRestOnALapsedWord).toList();
+    Inventory inventory = new Inventory(answers);
+    List<TabletRoute> lapsed =
+        inventory.routes().stream().filter(this::mayRestOnALapsedWord).toList();
     askedBack.retainAll(lapsed);
     if (!askedBack.containsAll(lapsed)) {
       return send(lapsed.stream().map(it -> new Send(it.group(), new Order.GiveBack(it))).toList())
@@ -173,30 +174,30 @@ final class Reconciler {
     unheard.keySet().removeIf(id -> answers.containsKey(id) || plan.ended.contains(id));
     votersOfLeaderless.keySet().retainAll(unheard.keySet());
     unheard.forEach(this::askForVoters);
-    unowned = claims.isMoving() ? List.of() : claims.unowned();
-    doubts = doubtsOf(unheard, claims);
-    if (claims.isMoving() || state().mixesHistories() || !waived.containsAll(doubts)) {
+    unowned = inventory.isMoving() ? List.of() : inventory.unowned();
+    doubts = doubtsOf(unheard, inventory);
+    if (inventory.isMoving() || state().mixesHistories() || !waived.containsAll(doubts)) {
       return completedFuture(null);
     }
     if (!doubts.isEmpty()) {
       wentOnInDoubt = true;
       namedInDoubt.addAll(unheard.keySet());
     }
-    List<Send> cleanUp = claims.cleanUp();
+    List<Send> cleanUp = inventory.cleanUp();
     if (!cleanUp.isEmpty()) {
       return send(cleanUp);
     } else if (unowned.isEmpty()) {
-      return finish(claims.routes(), answers.keySet());
+      return finish(inventory.routes(), answers.keySet());
     } else if (unowned.stream()
         .allMatch(gap -> givenUp.stream().anyMatch(it -> it.contains(gap)))) {
-      return adopt(claims, answers);
+      return adopt(inventory, answers);
     }
     return completedFuture(null);
   }
 
   /** A tablet that was started empty stays only if the recovery ends under the operator's word. */
   private boolean mayRestOnALapsedWord(TabletRoute tablet) {
-    return Claims.mayBeAdopted(tablet)
+    return Inventory.mayBeAdopted(tablet)
         && givenUp.stream().noneMatch(it -> it.contains(tablet.bounds()))
         && reports.plannedLeads().stream()
             .flatMap(lead -> lead.owned().stream())
@@ -213,7 +214,7 @@ final class Reconciler {
     }
   }
 
-  private List<String> doubtsOf(Map<Integer, List<String>> unheard, Claims claims) {
+  private List<String> doubtsOf(Map<Integer, List<String>> unheard, Inventory inventory) {
     List<String> found = new ArrayList<>();
     for (Map.Entry<Integer, List<String>> group : unheard.entrySet()) {
       List<String> withData =
@@ -236,15 +237,15 @@ final class Reconciler {
     if (disputed) {
       found.add(Reconciliation.DISPUTED);
     }
-    if (!claims.isMoving() && claims.hasTwoCopies()) {
+    if (!inventory.isMoving() && inventory.hasTwoCopies()) {
       found.add(
-          claims.hasTwoHistories() ? Reconciliation.TWO_HISTORIES : Reconciliation.TWO_COPIES);
+          inventory.hasTwoHistories() ? Reconciliation.TWO_HISTORIES : Reconciliation.TWO_COPIES);
     }
     return found;
   }
 
   /** The next look gives what is left to the same or another heir, and the balancer spreads it. */
-  private CompletableFuture<Void> adopt(Claims claims, Map<Integer, Holdings> answers) {
+  private CompletableFuture<Void> adopt(Inventory inventory, Map<Integer, Holdings> answers) {
     Optional<Integer> heir =
         reports.everyLead().entrySet().stream()
             .filter(group -> answers.containsKey(group.getKey()))
@@ -258,7 +259,7 @@ final class Reconciler {
       doubts = List.of("no storage group is left: create the cluster anew, and restore a backup");
       return completedFuture(null);
     }
-    return send(claims.adoptions(heir.get()));
+    return send(inventory.adoptions(heir.get()));
   }
 
   /**

@@ -7,7 +7,7 @@ import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.PlacementMessage;
@@ -90,10 +90,10 @@ final class StorageAdminRequests {
       case PlacementMessage.GetDispute _ ->
           completedFuture(
               new PlacementMessage.Disputed(
-                  plan.dispute().asMarks(),
+                  plan.dispute().asPoints(),
                   plan.dispute().describe(leader.disputes::witnessesOf).orElse("")));
-      case PlacementMessage.Disown(List<GroupMark> evidence) ->
-          evidence.containsAll(plan.dispute().asMarks())
+      case PlacementMessage.Disown(List<GroupPoint> evidence) ->
+          evidence.containsAll(plan.dispute().asPoints())
               ? outcomeOf(leader.disputes.disown(plan.dispute()))
               : fail(
                   Kind.REFUSED,

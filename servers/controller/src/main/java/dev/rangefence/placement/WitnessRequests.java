@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.AskWitnesses;
 import dev.rangefence.store.directory.PlacementMessage.Failed;
-import dev.rangefence.store.directory.PlacementMessage.Marks;
+import dev.rangefence.store.directory.PlacementMessage.Points;
 import dev.rangefence.store.directory.PlacementMessage.Promises;
 import dev.rangefence.store.directory.PlacementMessage.Receipt;
 import dev.rangefence.store.directory.PlacementMessage.Witnessed;
@@ -25,11 +25,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the witnesses' marks, and answers starting replicas from them, for one term (G11).
+ * Collects the witnesses' points, and answers starting replicas from them, for one term (G11).
  *
- * <p>Stored marks lag. So a question is answered only once every enrolled witness has returned a
+ * <p>Stored points lag. So a question is answered only once every enrolled witness has returned a
  * receipt that was issued after it, and the result is committed. A witness that has returned no
- * recent receipt is dropped, as its lease would be. The stored marks still cover every write that
+ * recent receipt is dropped, as its lease would be. The stored points still cover every write that
  * it was told of and that some voter lacks, since a leader has those saved before it answers.
  */
 final class WitnessRequests {
@@ -38,7 +38,7 @@ final class WitnessRequests {
   /** Several times the pause between a witness's reports, so each live one reports within it. */
   private static final long ROUND_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Between commits of marks that nobody waits for. */
+  /** Between commits of points that nobody waits for. */
   private static final Duration SAVE_PAUSE = Duration.ofMillis(200);
 
   private record Asker(String node, int group) {}
@@ -56,8 +56,8 @@ final class WitnessRequests {
   private final Function<Decision, CompletableFuture<Boolean>> commit;
   private final long id;
 
-  /** The plan's marks, and those not committed yet. */
-  private final Map<Integer, GroupMark> marks;
+  /** The plan's points, and those not committed yet. */
+  private final Map<Integer, GroupPoint> points;
 
   /** The witnesses, each with the time of the latest receipt that it has returned. */
   private final Map<String, Long> receipts = new TreeMap<>();
@@ -89,14 +89,14 @@ final class WitnessRequests {
     this.loop = loop;
     this.commit = commit;
     this.id = loop.random().nextLong();
-    this.marks = new TreeMap<>(plan.marks.tailMap(1));
+    this.points = new TreeMap<>(plan.points.tailMap(1));
     this.tickedNanos = loop.clock().nanos();
     this.listeningSinceNanos = tickedNanos;
     plan.witnesses.forEach(witness -> receipts.put(witness, tickedNanos));
   }
 
-  CompletableFuture<PlacementMessage> hear(String witness, Marks report) {
-    report.marks().forEach(this::raise);
+  CompletableFuture<PlacementMessage> hear(String witness, Points report) {
+    report.points().forEach(this::raise);
     Receipt receipt = report.receipt();
     if (receipt == null
         || receipt.leader() != id
@@ -105,7 +105,7 @@ final class WitnessRequests {
     }
     receipts.merge(witness, receipt.nanos(), (old, now) -> now - old > 0 ? now : old);
     answerWaiting();
-    Supplier<List<GroupMark>> news = () -> askedSince(receipt.nanos());
+    Supplier<List<GroupPoint>> news = () -> askedSince(receipt.nanos());
     // A new process acts on nothing before this commit shows that it has been told every promise.
     if (!report.enrolled() || !plan.witnesses.contains(witness)) {
       return afterSaving(() -> promises(true, news));
@@ -132,7 +132,7 @@ final class WitnessRequests {
       first = new Asked(question.id(), now);
       asked.put(asker, first);
       lastAskedNanos.put(question.group(), now);
-      raise(GroupMark.promise(question.group(), question.term()));
+      raise(GroupPoint.promise(question.group(), question.term()));
       loop.schedule(Duration.ofMillis(1), () -> held.values().forEach(due -> due.complete(null)));
     }
     Waiting open =
@@ -142,13 +142,13 @@ final class WitnessRequests {
   }
 
   /** Placement is a witness too, and keeps the promise: one that it has dropped has made none. */
-  CompletableFuture<PlacementMessage> keep(GroupMark mark) {
-    if (mark.term() < markOf(mark.group()).promisedTerm()) {
+  CompletableFuture<PlacementMessage> keep(GroupPoint point) {
+    if (point.term() < pointOf(point.group()).promisedTerm()) {
       return completedFuture(
           new Failed(Kind.REFUSED, "the group may have gone on in a later term"));
     }
-    raise(mark);
-    return afterSaving(() -> new Witnessed(mark));
+    raise(point);
+    return afterSaving(() -> new Witnessed(point));
   }
 
   void tick() {
@@ -174,8 +174,8 @@ final class WitnessRequests {
       boolean complete = missing.isEmpty() && (!all || now - listeningSinceNanos >= ROUND_NANOS);
       if (complete || (overdue && !all)) {
         waiting.remove(open);
-        // The mark is taken first, so that the commit covers it.
-        Witnessed answer = new Witnessed(markOf(open.question().group()));
+        // The point is taken first, so that the commit covers it.
+        Witnessed answer = new Witnessed(pointOf(open.question().group()));
         afterSaving(() -> answer).thenAccept(open.reply()::complete);
       } else if (overdue) {
         waiting.remove(open);
@@ -194,36 +194,36 @@ final class WitnessRequests {
   }
 
   /** A group that has been seeded has a log, whoever remembers it, and is never founded again. */
-  private GroupMark markOf(int group) {
+  private GroupPoint pointOf(int group) {
     GroupPlan planned = plan.groups.get(group);
     boolean seeded =
         planned == null ? plan.ended.contains(group) : planned.stage() != GroupPlan.Stage.FORMING;
-    GroupMark least = seeded ? GroupMark.at(group, 1, 1) : GroupMark.none(group);
-    return least.merge(marks.getOrDefault(group, least));
+    GroupPoint least = seeded ? GroupPoint.at(group, 1, 1) : GroupPoint.none(group);
+    return least.merge(points.getOrDefault(group, least));
   }
 
-  private Promises promises(boolean enrolled, Supplier<List<GroupMark>> groups) {
+  private Promises promises(boolean enrolled, Supplier<List<GroupPoint>> groups) {
     return new Promises(new Receipt(id, loop.clock().nanos()), enrolled, groups.get());
   }
 
-  private List<GroupMark> everyPromise() {
-    return marks.values().stream()
-        .filter(mark -> mark.promisedTerm() > 0 || lastAskedNanos.containsKey(mark.group()))
+  private List<GroupPoint> everyPromise() {
+    return points.values().stream()
+        .filter(point -> point.promisedTerm() > 0 || lastAskedNanos.containsKey(point.group()))
         .toList();
   }
 
-  private List<GroupMark> askedSince(long nanos) {
+  private List<GroupPoint> askedSince(long nanos) {
     return lastAskedNanos.entrySet().stream()
         .filter(group -> group.getValue() - nanos >= 0)
-        .map(group -> markOf(group.getKey()))
+        .map(group -> pointOf(group.getKey()))
         .toList();
   }
 
-  private void raise(GroupMark mark) {
-    GroupMark old = marks.get(mark.group());
-    if (mark.group() > 0
-        && !plan.ended.contains(mark.group())
-        && !marks.merge(mark.group(), mark, GroupMark::merge).equals(old)) {
+  private void raise(GroupPoint point) {
+    GroupPoint old = points.get(point.group());
+    if (point.group() > 0
+        && !plan.ended.contains(point.group())
+        && !points.merge(point.group(), point, GroupPoint::merge).equals(old)) {
       save();
     }
   }
@@ -260,11 +260,13 @@ final class WitnessRequests {
     nextSave = new CompletableFuture<>();
     saveWanted = false;
     awaited = false;
-    marks.keySet().removeAll(plan.ended);
+    points.keySet().removeAll(plan.ended);
     commit
         .apply(
             new Decision.Witnessed(
-                marks.values().stream().filter(m -> !m.equals(plan.marks.get(m.group()))).toList(),
+                points.values().stream()
+                    .filter(m -> !m.equals(plan.points.get(m.group())))
+                    .toList(),
                 receipts.keySet().stream().filter(w -> !plan.witnesses.contains(w)).toList(),
                 plan.witnesses.stream().filter(w -> !receipts.containsKey(w)).toList()))
         .thenAccept(saved -> {

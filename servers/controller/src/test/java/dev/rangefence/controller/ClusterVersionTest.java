@@ -88,9 +88,10 @@ class ClusterVersionTest extends Story {
 
   @Test
   void aRecoveryRaisesItIfTheClusterFrontsTables() {
-    Version version = Version.of(cluster.storage.guard(Fronted.MARK.position()), 1);
+    Version version = Version.of(cluster.storage.guard(Fronted.RESERVATION.position()), 1);
     Store store = cluster.storage.open(a.process.loop());
-    cluster.await(a.process.call(() -> store.write(Write.of(Fronted.MARK, version, Bytes.EMPTY))));
+    cluster.await(
+        a.process.call(() -> store.write(Write.of(Fronted.RESERVATION, version, Bytes.EMPTY))));
     rebuildTheControllers();
 
     assertThat(cluster.await(cluster.admin.clusterVersion())).isEqualTo(CURRENT);

@@ -56,7 +56,7 @@ class OpeningTest extends Story {
 
   @Test
   void itOpensOnlyOnceStorageSaysSoAndThenForAllServers() {
-    mark(Loading.MARKS, SOURCE);
+    banner(Loading.BANNERS, SOURCE);
     assertThatThrownBy(() -> cluster.await(cluster.admin.open())).hasMessageContaining("no record");
     assertThat(openness()).containsOnly(CLOSED);
 
@@ -84,7 +84,7 @@ class OpeningTest extends Story {
 
   @Test
   void theNewsComesBeforeAnyLaterGrant() {
-    mark(Loading.MARKS, Loading.OPENED);
+    banner(Loading.BANNERS, Loading.OPENED);
     cluster.admin.open();
     cluster.runUntil(() -> a.agent.openness() == OPEN, seconds(1));
 
@@ -97,22 +97,22 @@ class OpeningTest extends Story {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
   void rebuiltControllersKeepItClosedThoughStorageHasLostAllTabletsButOne(int kept) {
-    mark(marksOf(kept), SOURCE);
+    banner(bannersOf(kept), SOURCE);
 
     loseTheControllers();
 
     assertThat(openness()).containsOnly(CLOSED);
   }
 
-  /** A loader opens it on condition of the versions that the marks had before its read-back. */
+  /** A loader opens it on condition of the versions that the banners had before its read-back. */
   @Test
-  void aRecoveryEndsTheVersionOfEveryMarkThoughNoneWasLost() {
-    mark(Loading.MARKS, SOURCE);
-    List<Version> before = storedMarks().stream().map(Stored::version).toList();
+  void aRecoveryEndsTheVersionOfEveryBannerThoughNoneWasLost() {
+    banner(Loading.BANNERS, SOURCE);
+    List<Version> before = storedBanners().stream().map(Stored::version).toList();
     loseTheControllers();
 
-    assertThat(storedMarks()).allMatch(mark -> SOURCE.equals(mark.value()));
-    assertThat(storedMarks()).map(Stored::version).doesNotContainAnyElementsOf(before);
+    assertThat(storedBanners()).allMatch(banner -> SOURCE.equals(banner.value()));
+    assertThat(storedBanners()).map(Stored::version).doesNotContainAnyElementsOf(before);
   }
 
   @Test
@@ -128,7 +128,7 @@ class OpeningTest extends Story {
       boolean half, @TempDir Path disk) {
     closed = false;
     open(disk, settings());
-    mark(half ? marksOf(3) : List.of(), Bytes.utf8("unfinished"));
+    banner(half ? bannersOf(3) : List.of(), Bytes.utf8("unfinished"));
 
     loseTheControllers();
 
@@ -136,9 +136,9 @@ class OpeningTest extends Story {
   }
 
   @Test
-  void theyKeepItOpenThoughOnlyOneMarkSaysSo() {
-    mark(Loading.MARKS, SOURCE);
-    mark(Loading.MARKS.subList(0, 1), Loading.OPENED);
+  void theyKeepItOpenThoughOnlyOneBannerSaysSo() {
+    banner(Loading.BANNERS, SOURCE);
+    banner(Loading.BANNERS.subList(0, 1), Loading.OPENED);
     cluster.await(cluster.admin.open());
 
     loseTheControllers();
@@ -172,7 +172,7 @@ class OpeningTest extends Story {
   }
 
   private void open() {
-    mark(Loading.MARKS, Loading.OPENED);
+    banner(Loading.BANNERS, Loading.OPENED);
     cluster.await(cluster.admin.open());
   }
 
@@ -191,28 +191,28 @@ class OpeningTest extends Story {
     return cluster.owners.values().stream().map(owner -> owner.agent.openness()).toList();
   }
 
-  private List<Stored> storedMarks() {
+  private List<Stored> storedBanners() {
     Owner owner = cluster.owners.get(a.name());
     Wire store = cluster.wires.get(owner.name());
-    return Loading.MARKS.stream()
-        .map(mark -> cluster.await(owner.process.call(() -> store.read(mark))))
+    return Loading.BANNERS.stream()
+        .map(banner -> cluster.await(owner.process.call(() -> store.read(banner))))
         .toList();
   }
 
-  private static List<Key> marksOf(int tablet) {
-    return Loading.MARKS.stream()
-        .filter(mark -> Wire.TABLETS.get(tablet).contains(mark.position()))
+  private static List<Key> bannersOf(int tablet) {
+    return Loading.BANNERS.stream()
+        .filter(banner -> Wire.TABLETS.get(tablet).contains(banner.position()))
         .toList();
   }
 
-  private void mark(List<Key> marks, Bytes value) {
-    for (Key mark : marks) {
-      long position = mark.position();
+  private void banner(List<Key> banners, Bytes value) {
+    for (Key banner : banners) {
+      long position = banner.position();
       cluster.runUntil(() -> cluster.takesWrites(position), seconds(5));
       Owner owner = cluster.ownerAt(position);
       Version version = owner.agent.nextVersion(owner.agent.tenureAt(position), position);
       Wire store = cluster.wires.get(owner.name());
-      assertThat(cluster.await(owner.process.call(() -> store.write(mark, version, value))))
+      assertThat(cluster.await(owner.process.call(() -> store.write(banner, version, value))))
           .isInstanceOf(WriteResult.Applied.class);
     }
   }

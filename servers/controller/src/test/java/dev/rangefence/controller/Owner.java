@@ -3,7 +3,7 @@ package dev.rangefence.controller;
 import dev.rangefence.cache.owner.DataPath;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.owner.Tenure;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.protocol.map.CacheServer;
@@ -94,7 +94,7 @@ final class Owner implements DataPath {
   }
 
   @Override
-  public void returning(Claim claim, Runnable done) {
+  public void returning(Deed deed, Runnable done) {
     writesSettle.thenRun(done);
   }
 

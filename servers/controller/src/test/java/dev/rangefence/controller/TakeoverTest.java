@@ -74,8 +74,8 @@ class TakeoverTest extends Story {
     cluster.runFor(QUICKLY);
 
     assertThat(firsts)
-        .filteredOn(first -> before.backupAt(first).equals(b.agent.map().ownerAt(first)))
-        .filteredOn(first -> before.backupAt(first).equals(cluster.ownerAt(first).agent.self()))
+        .filteredOn(first -> before.deputyAt(first).equals(b.agent.map().ownerAt(first)))
+        .filteredOn(first -> before.deputyAt(first).equals(cluster.ownerAt(first).agent.self()))
         .hasSizeGreaterThan(firsts.size() * 8 / 10);
   }
 

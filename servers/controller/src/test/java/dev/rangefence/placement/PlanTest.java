@@ -7,7 +7,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.placement.Decision.EndGroup;
 import dev.rangefence.raft.Entry;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.TabletRoute;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,17 +39,17 @@ final class PlanTest {
   }
 
   @Test
-  void marksOnlyRiseAndOutlastASnapshot() throws IOException {
-    witnessed(new GroupMark(4, 2, 5, 9), "cache-1");
-    witnessed(new GroupMark(4, 1, 70, 12), "cache-2");
+  void pointsOnlyRiseAndOutlastASnapshot() throws IOException {
+    witnessed(new GroupPoint(4, 2, 5, 9), "cache-1");
+    witnessed(new GroupPoint(4, 1, 70, 12), "cache-2");
     plan.apply(List.of(new Entry<>(1, new EndGroup(3))));
-    witnessed(GroupMark.at(3, 1, 1), "cache-2");
+    witnessed(GroupPoint.at(3, 1, 1), "cache-2");
     plan.snapshot().writeTo(folder);
 
     Plan restored = new Plan(_ -> {});
     restored.restore(folder);
 
-    assertThat(restored.marks.values()).containsExactly(new GroupMark(4, 2, 5, 12));
+    assertThat(restored.points.values()).containsExactly(new GroupPoint(4, 2, 5, 12));
     assertThat(restored.witnesses).containsExactly("cache-1", "cache-2");
     assertThat(restored.ended).containsExactly(3);
     assertThat(restored.nextGroup()).as("above any group that a witness knows").isEqualTo(5);
@@ -71,9 +71,9 @@ final class PlanTest {
     assertThatThrownBy(() -> plan.restore(folder)).hasMessageContaining("format 3");
   }
 
-  private void witnessed(GroupMark mark, String witness) {
+  private void witnessed(GroupPoint point, String witness) {
     plan.apply(
         List.of(
-            new Entry<>(1, new Decision.Witnessed(List.of(mark), List.of(witness), List.of()))));
+            new Entry<>(1, new Decision.Witnessed(List.of(point), List.of(witness), List.of()))));
   }
 }

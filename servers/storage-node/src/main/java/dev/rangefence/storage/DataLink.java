@@ -144,7 +144,7 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
   }
 
   private static StorageMessage later(StorageMessage answer) {
-    return new FromLeader(((FromLeader) answer).position(), new Later());
+    return new FromLeader(((FromLeader) answer).point(), new Later());
   }
 
   /** Small values count for nothing, even if they share a reply. */

@@ -22,7 +22,7 @@ import dev.rangefence.storage.group.TransferMessage.Deliver;
 import dev.rangefence.storage.group.TransferMessage.TryAgain;
 import dev.rangefence.storage.group.UpgradedPlacement;
 import dev.rangefence.store.backup.BackupMessage;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.Order;
@@ -49,8 +49,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A storage node, made of nothing but the interfaces that it is handed. */
 public final class StorageServer {
-  /** The longest that a position which this node has answered from goes unreported. */
-  private static final Duration MARK_PAUSE = Duration.ofMillis(200);
+  /** The longest that a point which this node has answered from goes unreported. */
+  private static final Duration POINT_PAUSE = Duration.ofMillis(200);
 
   /**
    * Where a node's work runs. All may be one and the same loop.
@@ -81,7 +81,7 @@ public final class StorageServer {
     Witness witness = new Witness();
     witnessReporter =
         WitnessReporter.start(
-            witness, new PlacementCaller(context.network(), loop, controllers), loop, MARK_PAUSE);
+            witness, new PlacementCaller(context.network(), loop, controllers), loop, POINT_PAUSE);
     queries = new PlacementCaller(context.network(), loop, controllers);
     UpgradedPlacement aside =
         new UpgradedPlacement(new PlacementCaller(context.network(), loop, controllers));
@@ -236,15 +236,15 @@ public final class StorageServer {
       if (group != null) {
         return group.receive(delivery);
       }
-    } else if (request instanceof TransferMessage.OnRecord(GroupMark through)) {
+    } else if (request instanceof TransferMessage.OnRecord(GroupPoint through)) {
       Group group = groups.get(through.group());
       if (group != null) {
         return group.noteOnRecord(through).thenApply(TransferMessage.Noted::new);
       }
-    } else if (request instanceof TransferMessage.SaveFor(GroupMark mark)) {
-      Group group = groups.get(mark.group());
+    } else if (request instanceof TransferMessage.SaveFor(GroupPoint point)) {
+      Group group = groups.get(point.group());
       if (group != null) {
-        return group.saveForLeader(mark).thenApply(TransferMessage.Saved::new);
+        return group.saveForLeader(point).thenApply(TransferMessage.Saved::new);
       }
     }
     return completedFuture(new TryAgain(null));

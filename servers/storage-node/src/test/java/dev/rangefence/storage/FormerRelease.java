@@ -10,7 +10,7 @@ import dev.rangefence.core.link.Server;
 import dev.rangefence.core.link.Service;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.directory.Fate;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.StorageAdminException;
 import java.util.List;
@@ -59,13 +59,13 @@ final class FormerRelease {
       closedLinks++;
       return Optional.of(CompletableFuture.failedFuture(new IllegalStateException("unknown tag")));
     } else if (onControllers
-        && request instanceof PlacementMessage.SaveMark(GroupMark mark)
-        && Fate.isOne(mark)) {
+        && request instanceof PlacementMessage.SavePoint(GroupPoint point)
+        && Fate.isOne(point)) {
       return Optional.of(
           completedFuture(
-              mark.term() < 0
+              point.term() < 0
                   ? new PlacementMessage.Failed(StorageAdminException.Kind.REFUSED, "too early")
-                  : new PlacementMessage.Witnessed(mark)));
+                  : new PlacementMessage.Witnessed(point)));
     }
     return Optional.empty();
   }

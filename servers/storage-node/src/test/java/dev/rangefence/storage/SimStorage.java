@@ -16,7 +16,7 @@ import dev.rangefence.placement.Placement;
 import dev.rangefence.placement.PlacementGate;
 import dev.rangefence.placement.PlacementSettings;
 import dev.rangefence.raft.Consensus;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.admission.Ancestry;
@@ -186,9 +186,9 @@ final class SimStorage {
 
   /** Adds an entry to the controllers' log, as they do when they have all restarted. */
   void leapControllers() {
-    LogPosition last = controllersLog.last();
+    LogPoint last = controllersLog.last();
     controllersTerm += 2 * Boot.SMALLEST_LEAP;
-    controllersLog = controllersLog.then(new LogPosition(controllersTerm, last.index() + 1));
+    controllersLog = controllersLog.then(new LogPoint(controllersTerm, last.index() + 1));
   }
 
   void crash(String name) {

@@ -8,7 +8,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Witnesses.Answer;
 import dev.rangefence.raft.Witnesses.Occasion;
 import dev.rangefence.raft.Witnesses.Question;
@@ -61,7 +61,7 @@ final class WitnessStoriesTest {
     world.wires().hold(leader, "controller-*");
     world.runFor(Duration.ofSeconds(10));
     world.wires().hold("cache-1", "controller-*");
-    LogPosition written = write(1);
+    LogPoint written = write(1);
 
     CompletableFuture<Answer> answer = ask(Occasion.UNVOUCHED, 0);
     world.runFor(Duration.ofSeconds(3));
@@ -73,7 +73,7 @@ final class WitnessStoriesTest {
 
   @Test
   void theMarkOutlivesEveryProcessThatKnewIt() {
-    LogPosition written = write(1);
+    LogPoint written = write(1);
     world.runFor(Duration.ofMillis(120));
     world.process("cache-1", Role.CACHE).crash();
     List.copyOf(storage.processes.keySet()).forEach(storage::crash);
@@ -91,7 +91,7 @@ final class WitnessStoriesTest {
         .filter(node -> !node.equals(leader) && !node.equals(asker))
         .forEach(storage::crash);
     IntStream.rangeClosed(1, 3).forEach(this::write);
-    LogPosition written = write(4);
+    LogPoint written = write(4);
 
     world.process("cache-1", Role.CACHE).crash();
     List.copyOf(storage.processes.keySet()).forEach(storage::crash);
@@ -128,14 +128,14 @@ final class WitnessStoriesTest {
     storage.write(KEY, Version.of(token, 1), OPEN);
 
     IntStream.rangeClosed(2, 20).forEach(this::write);
-    LogPosition written = write(21);
+    LogPoint written = write(21);
 
     assertThat(storage.servers.get(leader).trouble()).isEmpty();
     world.wires().heal();
     assertThat(recordAfterAllHaveCrashed()).isEqualTo(written);
   }
 
-  private LogPosition recordAfterAllHaveCrashed() {
+  private LogPoint recordAfterAllHaveCrashed() {
     world.process("cache-1", Role.CACHE).crash();
     List.copyOf(storage.processes.keySet()).forEach(storage::crash);
     SimStorage.CONTROLLERS.forEach(storage::start);
@@ -152,7 +152,7 @@ final class WitnessStoriesTest {
     storage.crash(asker);
     SimStorage.CONTROLLERS.forEach(storage::crash);
     storage.write(KEY, Version.of(token, 1), OPEN);
-    LogPosition written = group.end();
+    LogPoint written = group.end();
     boolean seen =
         world.await(storage.call(store -> store.read(KEY)).handle((found, _) -> found != null));
 
@@ -161,7 +161,7 @@ final class WitnessStoriesTest {
     SimStorage.CONTROLLERS.forEach(storage::start);
     storage.start(asker);
 
-    LogPosition onRecord = world.await(ask(Occasion.UNVOUCHED, 0)).acknowledged();
+    LogPoint onRecord = world.await(ask(Occasion.UNVOUCHED, 0)).acknowledged();
     assertThat(!seen || onRecord.reaches(written)).as("unseen, or on record").isTrue();
   }
 
@@ -267,7 +267,7 @@ final class WitnessStoriesTest {
     world.wires().hold(leader, "controller-*");
     world.runFor(Duration.ofSeconds(10));
     write(1);
-    LogPosition before = group.end();
+    LogPoint before = group.end();
     world.wires().hold(leader, "cache-1");
     CompletableFuture<WriteResult> write =
         storage.call(store -> store.write(KEY, Version.of(token, 2), OPEN));
@@ -287,7 +287,7 @@ final class WitnessStoriesTest {
     storage.servers.keySet().stream()
         .filter(node -> !node.equals(leader) && !node.equals(asker))
         .forEach(storage::crash);
-    LogPosition before = write(1);
+    LogPoint before = write(1);
     world.wires().hold(leader, "controller-*");
     world.wires().hold("cache-1", "controller-*");
     world.runFor(Duration.ofSeconds(10));
@@ -353,8 +353,7 @@ final class WitnessStoriesTest {
     storage = new SimStorage(11, folder).up();
     world = storage.world;
 
-    assertThat(world.await(ask(Occasion.FOUNDING, 0)).acknowledged())
-        .isGreaterThan(LogPosition.START);
+    assertThat(world.await(ask(Occasion.FOUNDING, 0)).acknowledged()).isGreaterThan(LogPoint.START);
   }
 
   @Test
@@ -371,7 +370,7 @@ final class WitnessStoriesTest {
     assertThat(partial).isNotDone();
   }
 
-  private LogPosition write(int sequence) {
+  private LogPoint write(int sequence) {
     assertThat(storage.write(KEY, Version.of(token, sequence), OPEN)).isEqualTo(APPLIED);
     return group.end();
   }

@@ -187,7 +187,7 @@ public final class Loads {
       int piece = number;
       if (piece != leftOut) {
         run =
-            run.thenCompose(_ -> loader.claim(piece, ""))
+            run.thenCompose(_ -> loader.begin(piece, ""))
                 .thenCompose(needed ->
                     needed
                         ? load(loader, sources.get(source), piece, sleepsAt)

@@ -145,7 +145,7 @@ class PlantedBugsTest {
   @Test
   void withABackupsCopyTakenAsConfirmedAClientReadsAStaleValue() {
     assertCaught(
-        "HISTORY", new Mutant("cache.keys.reads.BackupReads", "isConfirmed", Mutant::returnTrue));
+        "HISTORY", new Mutant("cache.keys.reads.DeputyReads", "isConfirmed", Mutant::returnTrue));
   }
 
   @Test

@@ -53,7 +53,7 @@ public final class TwoLossesTest {
     loader = new Loader(cluster.admin, client, "a file", 1);
     world.runFor(ofSeconds(10));
     world.await(loader.begin());
-    world.await(loader.claim(0, ""));
+    world.await(loader.begin(0, ""));
     first.add(world.await(client.putAsync(KEY, VALUE)));
   }
 

@@ -67,7 +67,7 @@ public final class UnheardReservationTest {
       cluster.caches.stream().skip(1).forEach(name -> world.wires().hold(name, "reader"));
       world.runFor(Duration.ofSeconds(20));
     }
-    world.await(Traffic.client(cluster, "command").putAsync(Fronted.MARK, Bytes.EMPTY));
+    world.await(Traffic.client(cluster, "command").putAsync(Fronted.RESERVATION, Bytes.EMPTY));
     if (!story.equals("never reserved")) {
       world.await(admin.reserveFronted());
     }

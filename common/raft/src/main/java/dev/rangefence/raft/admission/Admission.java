@@ -2,10 +2,10 @@ package dev.rangefence.raft.admission;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.Witnesses;
-import dev.rangefence.raft.admission.Inquiry.Claim;
+import dev.rangefence.raft.admission.Inquiry.Bid;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>a later boot has its name;
- *   <li>it meets a term that has leapt, by a claim that it did not answer. Some majority has then
+ *   <li>it meets a term that has leapt, by a bid that it did not answer. Some majority has then
  *       gone on without it, perhaps with its twin or under older voters, and it must not carry an
  *       outdated history into a term that the witnesses accept;
  *   <li>its snapshot has entries that such a majority gave up;
@@ -50,7 +50,7 @@ public final class Admission {
   private final Standstill standstill;
 
   /** Null while the replica is outside. */
-  private @Nullable LogPosition floor;
+  private @Nullable LogPoint floor;
 
   private volatile boolean atFloor;
   private long trustedTerm;
@@ -62,7 +62,7 @@ public final class Admission {
     this.loop = loop;
     this.roster = roster;
     this.replica = replica;
-    this.responder = new Responder(roster, replica, this::onClaim);
+    this.responder = new Responder(roster, replica, this::onBid);
     this.reminders = new Reminders(roster, replica, peers);
     this.standstill = new Standstill(loop.clock());
     this.applicant =
@@ -84,18 +84,18 @@ public final class Admission {
 
   /** Completes with nothing if the disk did not take what had to be stored. */
   public CompletableFuture<Optional<Report>> answer(Inquiry inquiry) {
-    if (inquiry.purpose() instanceof Claim claim && roster.isKin(inquiry.lineage())) {
-      if (claim.term() == Claim.NO_TERM) {
+    if (inquiry.purpose() instanceof Bid bid && roster.isKin(inquiry.lineage())) {
+      if (bid.term() == Bid.NO_TERM) {
         return CompletableFuture.completedFuture(
-            remind(inquiry.from().name(), claim.floor()).map(_ -> responder.report(null)));
+            remind(inquiry.from().name(), bid.floor()).map(_ -> responder.report(null)));
       }
-      reminders.remindIfBeyond(inquiry.from(), claim.term());
+      reminders.remindIfBeyond(inquiry.from(), bid.term());
     }
     return responder.answer(inquiry);
   }
 
   /** Takes an entry that {@code node} knows was on record. Yields the log's end if it has that. */
-  public Optional<LogPosition> remind(String node, LogPosition entry) {
+  public Optional<LogPoint> remind(String node, LogPoint entry) {
     boolean confirmed = reminders.hear(node, entry);
     tick();
     return confirmed ? Optional.of(replica.state().last()) : Optional.empty();
@@ -111,7 +111,7 @@ public final class Admission {
     return reminders.isConfirmedBy(leader, term);
   }
 
-  public boolean mayVoteFor(LogPosition candidate) {
+  public boolean mayVoteFor(LogPoint candidate) {
     return floor != null && mayFollow() && candidate.reaches(floor);
   }
 
@@ -155,32 +155,30 @@ public final class Admission {
     }
     if (atFloor) {
       // Stopped before then, the replica would come back as one whose disk is outdated.
-      return roster.isMarkStored() ? null : Obstacles.CATCHING_UP;
+      return roster.isStateStored() ? null : Obstacles.CATCHING_UP;
     }
     return loop.clock().nanos() - ledNanos > NOTICE_NANOS
         ? Obstacles.NOT_LED
         : Obstacles.CATCHING_UP;
   }
 
-  private void admit(LogPosition newFloor, long term) {
+  private void admit(LogPoint newFloor, long term) {
     floor = newFloor;
     trustedTerm = term;
     ledNanos = loop.clock().nanos();
     tick();
   }
 
-  /** The claimant has the witnesses' word that nothing beyond its floor counts below its term. */
-  private void onClaim(LogPosition claimedFloor, long term) {
+  /** The bidder has the witnesses' word that nothing beyond its floor counts below its term. */
+  private void onBid(LogPoint bidFloor, long term) {
     if (floor != null) {
       atFloor = false;
-      admit(floor.max(claimedFloor), Math.max(trustedTerm, term));
+      admit(floor.max(bidFloor), Math.max(trustedTerm, term));
     }
   }
 
   private void leaveAfterStandstill() {
-    if (standstill.hasEnded()
-        && floor != null
-        && !replica.acknowledged().equals(LogPosition.START)) {
+    if (standstill.hasEnded() && floor != null && !replica.acknowledged().equals(LogPoint.START)) {
       ReplicaState own = replica.state();
       leave(roster.self().name().equals(own.leader()) ? own.term() + 1 : own.term(), false);
     }
@@ -195,12 +193,12 @@ public final class Admission {
       leave(replica.state().term() + 1, false);
     } else if (!atFloor) {
       approach(floor, replica.state());
-    } else if (!roster.isMarkStored()) {
+    } else if (!roster.isStateStored()) {
       roster.save();
     }
   }
 
-  private void approach(LogPosition goal, ReplicaState own) {
+  private void approach(LogPoint goal, ReplicaState own) {
     if (own.last().reaches(goal)) {
       roster.mark(DiskState.INTACT);
       atFloor = true;

@@ -2,12 +2,12 @@ package dev.rangefence.raft.admission;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.Witnesses.Answer;
 import dev.rangefence.raft.Witnesses.Occasion;
 import dev.rangefence.raft.Witnesses.Question;
-import dev.rangefence.raft.admission.Inquiry.Claim;
+import dev.rangefence.raft.admission.Inquiry.Bid;
 import dev.rangefence.raft.admission.Inquiry.Look;
 import dev.rangefence.raft.admission.Inquiry.Prove;
 import java.time.Duration;
@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
  * this replica is silent. That entry is the floor. Every later leader has it, and got the boot with
  * it. A candidate who holds a predecessor's vote lacks it, and cannot win.
  *
- * <p><b>Without one,</b> the replica <i>claims</i> its boot number as a term, as in the first phase
+ * <p><b>Without one,</b> the replica <i>bids</i> its boot number as a term, as in the first phase
  * of Paxos. The witnesses promise to refuse earlier terms, in which a predecessor and the absent
  * voters may go on, and say how far the log was acknowledged. Then a majority stores the boot,
  * enters the term and reports its logs. The floor is the furthest of all these. Boot numbers leap
- * so far that no forgotten vote can be in the claimed term or a later one.
+ * so far that no forgotten vote can be in the bid term or a later one.
  *
  * <p>If the whole cluster has gone back in time, a log of the abandoned history can have the higher
- * term. So a log that is past the witnesses' position gets in only if its {@link Ancestry} has that
+ * term. So a log that is past the witnesses' point gets in only if its {@link Ancestry} has that
  * very entry, and none gets in through a leader whose term it is past.
  *
  * <p>The times here only decide what is tried next.
@@ -41,7 +41,7 @@ final class Applicant {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration LONG_PAUSE = Duration.ofMillis(500);
 
-  /** How long peers get to commit or to claim, before this replica makes a claim of its own. */
+  /** How long peers get to commit or to bid, before this replica makes a bid of its own. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** How long a group that can commit is left without the holder of a contested name. */
@@ -57,11 +57,11 @@ final class Applicant {
   private final Reminders reminders;
   private final Inquirer inquirer;
   private final WitnessCalls witnesses;
-  private final ObjLongConsumer<LogPosition> admitted;
+  private final ObjLongConsumer<LogPoint> admitted;
 
   private boolean booted;
   private boolean forked;
-  private long claimedTerm;
+  private long bidTerm;
   private long watchedTerm;
   private long watchedSinceNanos;
   private long vacantSinceNanos;
@@ -79,7 +79,7 @@ final class Applicant {
       Reminders reminders,
       Peers peers,
       Witnesses witnesses,
-      ObjLongConsumer<LogPosition> admitted) {
+      ObjLongConsumer<LogPoint> admitted) {
     this.loop = loop;
     this.roster = roster;
     this.replica = replica;
@@ -167,7 +167,7 @@ final class Applicant {
       enterThrough(leader.get(), roll, () -> bypass(leader.get(), roll, answer));
     } else if (followed.isPresent()) {
       retry(Obstacles.leader(followed.get()), PAUSE);
-    } else if (electionIsDue || (roll.peerIsClaiming() && isPatient())) {
+    } else if (electionIsDue || (roll.peerIsBidding() && isPatient())) {
       retry(obstacle, PAUSE);
     } else {
       enterWithoutLeader(roll, answer);
@@ -218,7 +218,7 @@ final class Applicant {
     return replica.state().last().term() > leader.state().term();
   }
 
-  private void askForProof(Report leader, Consumer<LogPosition> proven, Runnable otherwise) {
+  private void askForProof(Report leader, Consumer<LogPoint> proven, Runnable otherwise) {
     then(
         inquirer.ask(leader.from().address(), new Prove(), false),
         answer ->
@@ -228,7 +228,7 @@ final class Applicant {
                 .ifPresentOrElse(proven, otherwise));
   }
 
-  private void takeProof(LogPosition proof) {
+  private void takeProof(LogPoint proof) {
     if (forked) {
       replica.discard();
     } else {
@@ -245,7 +245,7 @@ final class Applicant {
   }
 
   /**
-   * The first question asks for no promise, so a claim that is bound to fail disturbs nobody. The
+   * The first question asks for no promise, so a bid that is bound to fail disturbs nobody. The
    * roll is called again after it, since a leader may have been elected meanwhile.
    */
   private void enterWithoutLeader(RollCall roll, @Nullable Answer answer) {
@@ -263,10 +263,10 @@ final class Applicant {
       retry(Obstacles.forked(roll), PAUSE);
     } else if (roster.lineage() == 0 && !roll.founder().equals(roster.self().name())) {
       retry(Obstacles.founder(roll.founder()), PAUSE);
-    } else if (claimedTerm == roll.highestTerm() && claimedTerm != 0 && !roster.isSuperseded()) {
+    } else if (bidTerm == roll.highestTerm() && bidTerm != 0 && !roster.isSuperseded()) {
       seekPromise(roll, occasion);
     } else if (answer != null) {
-      prepareClaim(roll, occasion, answer);
+      prepareBid(roll, occasion, answer);
     } else {
       consult(
           new Question(occasion, 0),
@@ -278,7 +278,7 @@ final class Applicant {
     }
   }
 
-  private void prepareClaim(RollCall roll, Occasion occasion, Answer answer) {
+  private void prepareBid(RollCall roll, Occasion occasion, Answer answer) {
     if (roster.lineage() == 0) {
       roster.found(loop.random());
     }
@@ -286,39 +286,39 @@ final class Applicant {
     boot(
         Math.max(forgotten, Math.max(roll.highestTerm(), answer.promisedTerm())),
         () -> {
-          claimedTerm = roster.ownNumber();
-          stored(replica.raiseTerm(claimedTerm), () -> seekPromise(roll, occasion));
+          bidTerm = roster.ownNumber();
+          stored(replica.raiseTerm(bidTerm), () -> seekPromise(roll, occasion));
         });
   }
 
   private void seekPromise(RollCall roll, Occasion occasion) {
     consult(
-        new Question(occasion, claimedTerm),
+        new Question(occasion, bidTerm),
         roll,
         answer -> {
-          long term = claimedTerm;
-          claimedTerm = 0;
+          long term = bidTerm;
+          bidTerm = 0;
           if (answer.promisedTerm() > term) {
             retry(obstacle, PAUSE);
           } else {
-            claim(roll, occasion, new Claim(term, roll.longestLog()));
+            bid(roll, occasion, new Bid(term, roll.longestLog()));
           }
         });
   }
 
-  private void claim(RollCall before, Occasion asked, Claim claim) {
+  private void bid(RollCall before, Occasion asked, Bid bid) {
     then(
-        inquirer.askAll(before.peerAddresses(), claim, _ -> false),
+        inquirer.askAll(before.peerAddresses(), bid, _ -> false),
         reports -> {
           RollCall roll =
-              rollOf(reports.stream().filter(it -> it.state().term() == claim.term()).toList());
+              rollOf(reports.stream().filter(it -> it.state().term() == bid.term()).toList());
           // The witnesses may have answered on less evidence than these reports call for.
           boolean enough =
               roll.occasion()
                   .filter(now -> now == asked || asked == Occasion.UNVOUCHED)
                   .isPresent();
-          if (enough && roll.highestTerm() == claim.term()) {
-            finish(roll.longestLog().max(claim.floor()), claim.term());
+          if (enough && roll.highestTerm() == bid.term()) {
+            finish(roll.longestLog().max(bid.floor()), bid.term());
           } else {
             retry(obstacle, PAUSE);
           }
@@ -345,7 +345,7 @@ final class Applicant {
   }
 
   private void boot(long aboveTerm, Runnable next) {
-    claimedTerm = 0;
+    bidTerm = 0;
     long number = Boot.leapFrom(Math.max(aboveTerm, roster.highestNumber()), loop.random());
     stored(
         roster.boot(number),
@@ -355,14 +355,14 @@ final class Applicant {
         });
   }
 
-  private void finish(LogPosition floor, long term) {
+  private void finish(LogPoint floor, long term) {
     stored(
         replica.raiseTerm(term).thenCombine(roster.stored(), Boolean::logicalAnd),
         () -> {
           if (roster.isSuperseded()) {
             retry(obstacle, PAUSE);
           } else {
-            claimedTerm = 0;
+            bidTerm = 0;
             obstacle = Obstacles.STARTING;
             admitted.accept(floor, term);
           }

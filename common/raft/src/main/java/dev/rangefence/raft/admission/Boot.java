@@ -19,7 +19,7 @@ public record Boot(String name, long number) {
   /**
    * Rises by a leap each second, which is faster than a group's own terms do. If the clock is
    * right, an abandoned history therefore has the lower terms, so that the witnesses, who keep the
-   * highest position, keep that of its successor.
+   * highest point, keep that of its successor.
    */
   static long termAt(long wallMillis) {
     return Math.clamp(wallMillis / 1000, 0, LAST_SECOND) * LEAP;
@@ -30,8 +30,8 @@ public record Boot(String name, long number) {
   }
 
   /**
-   * Whether a term rose by a claim, and not by elections. Two claims from one term are too close to
-   * be told apart twice in a million times.
+   * Whether a term rose by a bid, and not by elections. Two bids from one term are too close to be
+   * told apart twice in a million times.
    */
   public static boolean isLeap(long fromTerm, long toTerm) {
     return toTerm - fromTerm > SMALLEST_LEAP;

@@ -3,8 +3,8 @@ package dev.rangefence.raft.admission;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.raft.LogPosition;
-import dev.rangefence.raft.admission.Inquiry.Claim;
+import dev.rangefence.raft.LogPoint;
+import dev.rangefence.raft.admission.Inquiry.Bid;
 import dev.rangefence.raft.admission.Inquiry.Prove;
 import dev.rangefence.raft.admission.Inquiry.Purpose;
 import java.util.ArrayList;
@@ -30,12 +30,12 @@ public final class Inquirer {
    *
    * @param counts whether that leader's majority can be one without this replica
    */
-  public CompletableFuture<Boolean> groupGoesOnWith(LogPosition entry, Predicate<Report> counts) {
+  public CompletableFuture<Boolean> groupGoesOnWith(LogPoint entry, Predicate<Report> counts) {
     Predicate<Report> keeper =
         it ->
             it.name().equals(it.state().leader()) && roster.isKin(it.lineage()) && counts.test(it);
     return askAll(
-            roster.addressesToAsk(), Claim.reminderOf(entry), all -> all.stream().anyMatch(keeper))
+            roster.addressesToAsk(), Bid.reminderOf(entry), all -> all.stream().anyMatch(keeper))
         .thenCompose(confirming ->
             confirming.stream()
                 .filter(keeper)

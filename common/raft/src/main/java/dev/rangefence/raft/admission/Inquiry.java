@@ -1,7 +1,7 @@
 package dev.rangefence.raft.admission;
 
 import dev.rangefence.core.codec.Tag;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import java.util.List;
 
@@ -32,11 +32,11 @@ public record Inquiry(
    * acknowledged. Only a peer that has that entry answers it.
    */
   @Tag(3)
-  public record Claim(long term, LogPosition floor) implements Purpose {
+  public record Bid(long term, LogPoint floor) implements Purpose {
     static final long NO_TERM = 0;
 
-    static Claim reminderOf(LogPosition entry) {
-      return new Claim(NO_TERM, entry);
+    static Bid reminderOf(LogPoint entry) {
+      return new Bid(NO_TERM, entry);
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.rangefence.raft.admission;
 
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,7 +12,7 @@ public interface LocalReplica {
   Ancestry ancestry();
 
   /** The last entry of this log that is known to have been acknowledged, or else the start. */
-  LogPosition acknowledged();
+  LogPoint acknowledged();
 
   /** Ends this run, so that its files are thrown away and fetched anew. */
   void discard();
@@ -21,7 +21,7 @@ public interface LocalReplica {
   void startOver(long lineage);
 
   /** Commits and applies a new entry, if this replica leads. */
-  CompletableFuture<Optional<LogPosition>> prove();
+  CompletableFuture<Optional<LogPoint>> prove();
 
   /**
    * Durably enters {@code term}, unless it is in a later one, and finishes its writes to the log.

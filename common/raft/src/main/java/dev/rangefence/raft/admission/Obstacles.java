@@ -2,7 +2,7 @@ package dev.rangefence.raft.admission;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.internal.Causes;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import java.util.List;
 
 /** What a replica that is not admitted is waiting for, and what an operator can do about it. */
@@ -48,7 +48,7 @@ final class Obstacles {
         + Causes.unwrap(failure).getMessage();
   }
 
-  static String behindWitnesses(RollCall roll, LogPosition acknowledged) {
+  static String behindWitnesses(RollCall roll, LogPoint acknowledged) {
     String remedy =
         roll.silentVoters().isEmpty()
             ? "bring back a newer disk"
@@ -58,14 +58,14 @@ final class Obstacles {
         .formatted(acknowledged.index(), acknowledged.term(), remedy);
   }
 
-  static String abandoned(LogPosition acknowledged) {
+  static String abandoned(LogPoint acknowledged) {
     return ("this disk is from a history that the cluster abandoned when it went back in time: it"
             + " went on without entry %d of term %d, which was acknowledged. Stop this node, keep"
             + " its folder, and see \"Two histories\" in deployment.md")
         .formatted(acknowledged.index(), acknowledged.term());
   }
 
-  static String twoHistories(String peer, LogPosition acknowledged) {
+  static String twoHistories(String peer, LogPoint acknowledged) {
     return ("this disk and %s are from two histories, since the cluster once went back in"
             + " time: that node knows entry %d of term %d, which was acknowledged, and this disk"
             + " went on without it. Choose one, as \"Two histories\" in deployment.md says")

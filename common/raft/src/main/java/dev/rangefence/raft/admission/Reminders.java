@@ -1,8 +1,8 @@
 package dev.rangefence.raft.admission;
 
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
-import dev.rangefence.raft.admission.Inquiry.Claim;
+import dev.rangefence.raft.admission.Inquiry.Bid;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,10 +12,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * Makes each replica a witness of its own group, for when the other witnesses are from an abandoned
  * history too (G9).
  *
- * <p>A replica keeps the last {@linkplain LocalReplica#acknowledged position that was
- * acknowledged}. Only a leap of the term can take a log past that entry without it. So the replica
- * takes nothing from a leader beyond such a leap until that has confirmed the entry, and it reminds
- * every peer whose log is beyond one. A peer that has bypassed the entry stays out from then on.
+ * <p>A replica keeps the last {@linkplain LocalReplica#acknowledged point that was acknowledged}.
+ * Only a leap of the term can take a log past that entry without it. So the replica takes nothing
+ * from a leader beyond such a leap until that has confirmed the entry, and it reminds every peer
+ * whose log is beyond one. A peer that has bypassed the entry stays out from then on.
  *
  * <p>Neither side can tell which of the two histories is the later one, so neither gives way. The
  * objection ends when its replica has been emptied, or with this run.
@@ -24,7 +24,7 @@ final class Reminders {
   private final Roster roster;
   private final LocalReplica replica;
   private final Inquirer inquirer;
-  private final Map<String, LogPosition> objections = new ConcurrentSkipListMap<>();
+  private final Map<String, LogPoint> objections = new ConcurrentSkipListMap<>();
   private long confirmedTerm;
   private volatile boolean metNamesake;
 
@@ -39,7 +39,7 @@ final class Reminders {
     if (term == confirmedTerm || !isBeyondALeap(term)) {
       return true;
     }
-    LogPosition entry = replica.acknowledged();
+    LogPoint entry = replica.acknowledged();
     roster
         .addresses()
         .find(leader)
@@ -56,12 +56,12 @@ final class Reminders {
 
   /** Takes what a peer has said of itself. */
   void see(Report peer) {
-    LogPosition last = peer.state().last();
+    LogPoint last = peer.state().last();
     objections.computeIfPresent(peer.name(), (_, entry) -> last.reaches(entry) ? entry : null);
     remindIfBeyond(peer.from(), last.term());
     if (peer.state().admitted()
         && !roster.isKin(peer.lineage())
-        && !replica.acknowledged().equals(LogPosition.START)) {
+        && !replica.acknowledged().equals(LogPoint.START)) {
       metNamesake = true;
     }
   }
@@ -71,7 +71,7 @@ final class Reminders {
     return metNamesake;
   }
 
-  /** Says that {@code peer} has an entry of {@code term}, or claims that term. */
+  /** Says that {@code peer} has an entry of {@code term}, or bids that term. */
   void remindIfBeyond(Member peer, long term) {
     if (isBeyondALeap(term)) {
       remind(peer, replica.acknowledged());
@@ -79,7 +79,7 @@ final class Reminders {
   }
 
   /** Takes a reminder, and says whether this replica's log has that entry. */
-  boolean hear(String peer, LogPosition entry) {
+  boolean hear(String peer, LogPoint entry) {
     if (!replica.state().last().reaches(entry)) {
       return false;
     } else if (replica.ancestry().bypasses(entry)) {
@@ -96,12 +96,12 @@ final class Reminders {
         .map(it -> Obstacles.twoHistories(it.getKey(), it.getValue()));
   }
 
-  private CompletableFuture<Optional<Report>> remind(Member peer, LogPosition entry) {
-    return inquirer.ask(peer.address(), Claim.reminderOf(entry), replica.state().admitted());
+  private CompletableFuture<Optional<Report>> remind(Member peer, LogPoint entry) {
+    return inquirer.ask(peer.address(), Bid.reminderOf(entry), replica.state().admitted());
   }
 
   private boolean isBeyondALeap(long term) {
-    LogPosition entry = replica.acknowledged();
-    return !entry.equals(LogPosition.START) && Boot.isLeap(entry.term(), term);
+    LogPoint entry = replica.acknowledged();
+    return !entry.equals(LogPoint.START) && Boot.isLeap(entry.term(), term);
   }
 }

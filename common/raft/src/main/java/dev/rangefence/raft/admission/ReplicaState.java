@@ -1,6 +1,6 @@
 package dev.rangefence.raft.admission;
 
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaState(
     long term,
-    LogPosition last,
+    LogPoint last,
     List<String> voters,
     @Nullable String leader,
     boolean admitted,

@@ -1,6 +1,6 @@
 package dev.rangefence.raft.admission;
 
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public record Report(
     DiskState disk,
     ReplicaState state,
     List<AddressBook.Contact> contacts,
-    @Nullable LogPosition proof) {
+    @Nullable LogPoint proof) {
 
   String name() {
     return from.name();

@@ -2,8 +2,8 @@ package dev.rangefence.raft.admission;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.rangefence.raft.LogPosition;
-import dev.rangefence.raft.admission.Inquiry.Claim;
+import dev.rangefence.raft.LogPoint;
+import dev.rangefence.raft.admission.Inquiry.Bid;
 import dev.rangefence.raft.admission.Inquiry.Prove;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Responder {
   private final Roster roster;
   private final LocalReplica replica;
-  private final ObjLongConsumer<LogPosition> claims;
+  private final ObjLongConsumer<LogPoint> bids;
 
-  /** {@code claims} hears of each claim before the replica enters its term. */
-  Responder(Roster roster, LocalReplica replica, ObjLongConsumer<LogPosition> claims) {
-    this.claims = claims;
+  /** {@code bids} hears of each bid before the replica enters its term. */
+  Responder(Roster roster, LocalReplica replica, ObjLongConsumer<LogPoint> bids) {
+    this.bids = bids;
     this.roster = roster;
     this.replica = replica;
   }
@@ -27,8 +27,8 @@ final class Responder {
     boolean current =
         roster.meet(inquiry.from(), inquiry.lineage(), inquiry.boots(), inquiry.admitted());
     CompletableFuture<Boolean> stored = roster.stored();
-    if (current && inquiry.purpose() instanceof Claim(long term, LogPosition floor)) {
-      claims.accept(floor, term);
+    if (current && inquiry.purpose() instanceof Bid(long term, LogPoint floor)) {
+      bids.accept(floor, term);
       stored = stored.thenCombine(replica.raiseTerm(term), Boolean::logicalAnd);
     }
     return stored.thenCompose(written -> {
@@ -41,7 +41,7 @@ final class Responder {
     });
   }
 
-  Report report(@Nullable LogPosition proof) {
+  Report report(@Nullable LogPoint proof) {
     return new Report(
         roster.self(),
         roster.lineage(),

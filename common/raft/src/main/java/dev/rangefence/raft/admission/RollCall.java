@@ -1,7 +1,7 @@
 package dev.rangefence.raft.admission;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Witnesses.Occasion;
 import dev.rangefence.raft.admission.AddressBook.Contact;
@@ -109,7 +109,7 @@ final class RollCall {
   }
 
   /** Whether a peer is on its way in without a leader, and has the highest term. */
-  boolean peerIsClaiming() {
+  boolean peerIsBidding() {
     return peers()
         .filter(it -> !it.state().admitted() && bootOf(it) != 0)
         .anyMatch(it -> bootOf(it) == it.state().term() && bootOf(it) == highestTerm());
@@ -120,8 +120,8 @@ final class RollCall {
     return states().flatMap(state -> Stream.ofNullable(state.leader())).findFirst();
   }
 
-  LogPosition longestLog() {
-    return states().map(ReplicaState::last).reduce(LogPosition.START, LogPosition::max);
+  LogPoint longestLog() {
+    return states().map(ReplicaState::last).reduce(LogPoint.START, LogPoint::max);
   }
 
   /** Whether a peer's log ends in a term that this replica's {@code ancestry} has leapt over. */
@@ -185,7 +185,7 @@ final class RollCall {
     boolean met = halves.stream().noneMatch(half -> isMajority(doubtful, List.of(half)));
     if (!isVoter() || !isMajority(byName.keySet(), halves) || !(unanimous || met)) {
       return Optional.empty();
-    } else if (unanimous && longestLog().equals(LogPosition.START)) {
+    } else if (unanimous && longestLog().equals(LogPoint.START)) {
       return Optional.of(Occasion.FOUNDING);
     }
     return Optional.of(

@@ -194,7 +194,7 @@ public final class Roster {
     return disk == DiskState.INTACT && !home.equals(self.address()) ? DiskState.MOVED : disk;
   }
 
-  boolean isMarkStored() {
+  boolean isStateStored() {
     return durable.disk() == disk && home.equals(durable.address());
   }
 

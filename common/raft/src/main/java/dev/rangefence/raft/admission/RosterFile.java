@@ -94,7 +94,7 @@ public final class RosterFile {
       String node,
       long lineage,
       Standing standing,
-      Mark own,
+      Reach own,
       List<String> founders,
       List<Peer> peers) {
     private static final Codec<Format2> CODEC = Codec.of(Format2.class);
@@ -105,9 +105,9 @@ public final class RosterFile {
       BEHIND
     }
 
-    record Mark(long boot, long term, long index) {}
+    record Reach(long boot, long term, long index) {}
 
-    record Peer(Member member, Mark mark) {}
+    record Peer(Member member, Reach reach) {}
 
     static Roster.Image decode(ByteBuffer bytes) {
       Format2 old = CODEC.decode(bytes);
@@ -122,7 +122,7 @@ public final class RosterFile {
           },
           Stream.concat(
                   Stream.of(new Boot(old.node, old.own.boot())),
-                  old.peers.stream().map(it -> new Boot(it.member().name(), it.mark().boot())))
+                  old.peers.stream().map(it -> new Boot(it.member().name(), it.reach().boot())))
               .filter(boot -> boot.number() != 0)
               .toList(),
           old.founders,

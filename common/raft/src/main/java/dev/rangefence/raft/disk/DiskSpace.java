@@ -18,7 +18,7 @@ public final class DiskSpace {
   private final long reserveBytes;
   private volatile boolean writable;
   private volatile long freeBytes;
-  private long claimedBytes;
+  private long bookedBytes;
 
   public DiskSpace(LongSupplier gauge, long reserveBytes) {
     this(gauge, () -> true, reserveBytes);
@@ -53,20 +53,20 @@ public final class DiskSpace {
   }
 
   /** Sets room aside for a large copy, so that several cannot fill the disk and all fail. */
-  public synchronized boolean claim(long bytes) {
-    boolean fits = freeBytes - claimedBytes - bytes >= reserveBytes;
-    claimedBytes += fits ? bytes : 0;
+  public synchronized boolean book(long bytes) {
+    boolean fits = freeBytes - bookedBytes - bytes >= reserveBytes;
+    bookedBytes += fits ? bytes : 0;
     return fits;
   }
 
-  /** Ends a claim to {@code bytes}, because they have been written or never will be. */
+  /** Ends a booking to {@code bytes}, because they have been written or never will be. */
   public synchronized void release(long bytes) {
-    claimedBytes -= bytes;
+    bookedBytes -= bytes;
   }
 
   /** Whether {@code bytes} would fit if {@code freed} were deleted, and nobody is copying. */
   public synchronized boolean wouldFitAlone(long bytes, long freed) {
-    return claimedBytes == 0 && freeBytes - bytes >= reserveBytes - freed;
+    return bookedBytes == 0 && freeBytes - bytes >= reserveBytes - freed;
   }
 
   public long freeBytes() {

@@ -3,7 +3,7 @@ package dev.rangefence.raft.jraft;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.codec.Codec;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.raft.admission.LocalReplica;
 import dev.rangefence.raft.disk.CheckedFile;
@@ -22,31 +22,31 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 final class AcknowledgedFile {
   private static final Logger LOG = System.getLogger(AcknowledgedFile.class.getName());
-  private static final Codec<LogPosition> CODEC = Codec.of(LogPosition.class);
+  private static final Codec<LogPoint> CODEC = Codec.of(LogPoint.class);
   private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final CheckedFile<LogPosition> file;
+  private final CheckedFile<LogPoint> file;
   private final Executor workers;
   private final Semaphore writing = new Semaphore(1);
-  private final AtomicReference<LogPosition> latest;
-  private volatile LogPosition stored;
+  private final AtomicReference<LogPoint> latest;
+  private volatile LogPoint stored;
   private volatile long dueNanos = System.nanoTime();
 
   /** Opens the file of the replica whose {@linkplain Group#data data} is in {@code folder}. */
   AcknowledgedFile(Path folder, Executor workers) throws IOException {
     this.file = new CheckedFile<>(folder.resolve("acknowledged"), CODEC);
     this.workers = workers;
-    this.stored = file.read().orElse(LogPosition.START);
+    this.stored = file.read().orElse(LogPoint.START);
     this.latest = new AtomicReference<>(stored);
   }
 
-  LogPosition position() {
+  LogPoint point() {
     return requireNonNull(latest.get());
   }
 
   /** {@code entry} must be in this replica's log. */
-  void note(LogPosition entry) {
-    if (Boot.isLeap(latest.getAndAccumulate(entry, LogPosition::max).term(), entry.term())) {
+  void note(LogPoint entry) {
+    if (Boot.isLeap(latest.getAndAccumulate(entry, LogPoint::max).term(), entry.term())) {
       dueNanos = System.nanoTime();
     }
     storeIfDue();
@@ -62,7 +62,7 @@ final class AcknowledgedFile {
     }
   }
 
-  /** Blocks until the file has the last position, and is left alone for good. */
+  /** Blocks until the file has the last point, and is left alone for good. */
   void close() throws InterruptedException {
     writing.acquire();
     if (!isStored()) {
@@ -71,11 +71,11 @@ final class AcknowledgedFile {
   }
 
   private boolean isStored() {
-    return stored.equals(position());
+    return stored.equals(point());
   }
 
   private void write() {
-    LogPosition entry = position();
+    LogPoint entry = point();
     try {
       file.write(entry);
       stored = entry;

@@ -3,7 +3,7 @@ package dev.rangefence.raft.jraft;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.raft.Disposal;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.raft.admission.Inquirer;
@@ -36,11 +36,11 @@ final class Custody {
     return read().thenComposeAsync(entry -> judge(entry, retiredTerm), context.loop());
   }
 
-  CompletableFuture<Optional<LogPosition>> read() {
+  CompletableFuture<Optional<LogPoint>> read() {
     return CompletableFuture.supplyAsync(this::acknowledged, context.workers());
   }
 
-  private CompletableFuture<Disposal> judge(Optional<LogPosition> entry, long retiredTerm) {
+  private CompletableFuture<Disposal> judge(Optional<LogPoint> entry, long retiredTerm) {
     if (entry.filter(it -> isBlank(it) || wasGivenAway(it, retiredTerm)).isPresent()) {
       return completedFuture(Disposal.DELETE);
     } else if (roster == null) {
@@ -50,28 +50,28 @@ final class Custody {
     // Voters that run must not vouch for each other, or all could go.
     return new Inquirer(roster, context.peersOf(group.name()))
         .groupGoesOnWith(
-            entry.orElse(LogPosition.START),
+            entry.orElse(LogPoint.START),
             leader -> run == null || !leader.state().voters().contains(context.self().name()))
         .thenApply(proven -> proven ? ifProven : Disposal.KEEP);
   }
 
-  private boolean isBlank(LogPosition entry) {
-    return run != null && run.last().max(entry).equals(LogPosition.START);
+  private boolean isBlank(LogPoint entry) {
+    return run != null && run.last().max(entry).equals(LogPoint.START);
   }
 
   /** With no leap between them, Raft itself has kept the entry in the log that then retired. */
-  private static boolean wasGivenAway(LogPosition entry, long retiredTerm) {
+  private static boolean wasGivenAway(LogPoint entry, long retiredTerm) {
     boolean leapt =
         Boot.isLeap(entry.term(), retiredTerm) || Boot.isLeap(retiredTerm, entry.term());
-    return retiredTerm != 0 && (!leapt || entry.equals(LogPosition.START));
+    return retiredTerm != 0 && (!leapt || entry.equals(LogPoint.START));
   }
 
   /** Nothing if its file cannot be read. */
-  private Optional<LogPosition> acknowledged() {
+  private Optional<LogPoint> acknowledged() {
     try {
       return Optional.of(
           (run == null ? new AcknowledgedFile(group.data(), context.workers()) : run.acknowledged)
-              .position());
+              .point());
     } catch (IOException e) {
       return Optional.empty();
     }

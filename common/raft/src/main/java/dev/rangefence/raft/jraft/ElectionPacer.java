@@ -61,7 +61,7 @@ final class ElectionPacer {
     }
   }
 
-  /** A claim has ended the term, and so any leader's. */
+  /** A bid has ended the term, and so any leader's. */
   void leaderDeposed() {
     silentTicks = suspiciousTicks;
   }

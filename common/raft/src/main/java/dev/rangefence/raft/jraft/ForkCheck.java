@@ -1,7 +1,7 @@
 package dev.rangefence.raft.jraft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Shelf;
@@ -49,11 +49,11 @@ final class ForkCheck {
     return machineIndexAtStart > 0 && endsBeforeTheMachine(logEnd());
   }
 
-  boolean endsBeforeTheMachine(LogPosition last) {
+  boolean endsBeforeTheMachine(LogPoint last) {
     return last.index() < machineIndexAtStart;
   }
 
-  private LogPosition logEnd() {
+  private LogPoint logEnd() {
     return snapshotEnd().max(log.last());
   }
 
@@ -76,8 +76,8 @@ final class ForkCheck {
     return false;
   }
 
-  LogPosition snapshotEnd() {
-    return shelf.latest().map(Manifest::position).orElse(LogPosition.START);
+  LogPoint snapshotEnd() {
+    return shelf.latest().map(Manifest::point).orElse(LogPoint.START);
   }
 
   /**
@@ -85,12 +85,12 @@ final class ForkCheck {
    * one's.
    */
   private boolean differs(long index, long term) {
-    LogPosition snapshot = snapshotEnd();
+    LogPoint snapshot = snapshotEnd();
     if (index <= snapshot.index()) {
       return index == snapshot.index() ? term != snapshot.term() : term > snapshot.term();
     }
     // Of an entry beyond the log, only one of the same term is sure to be the same.
-    return log.positionAt(index)
+    return log.pointAt(index)
         .map(own -> own.term() != term)
         .orElse(index <= machineIndexAtStart && term != logTermAtStart);
   }

@@ -15,7 +15,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import dev.rangefence.raft.LeaderLease;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.Boot;
@@ -205,7 +205,7 @@ final class Gate {
   }
 
   private boolean maySupport(RequestVoteRequest vote) {
-    return admission.mayVoteFor(new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex()))
+    return admission.mayVoteFor(new LogPoint(vote.getLastLogTerm(), vote.getLastLogIndex()))
         && vitals.responsive();
   }
 

@@ -1,7 +1,7 @@
 package dev.rangefence.raft.jraft;
 
 import dev.rangefence.raft.Disposal;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Outcome;
@@ -63,15 +63,15 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
-  public LogPosition position() {
-    return supervisor.position();
+  public LogPoint point() {
+    return supervisor.point();
   }
 
   @Override
-  public CompletableFuture<Void> onEveryVoter(LogPosition position) {
+  public CompletableFuture<Void> onEveryVoter(LogPoint point) {
     CompletableFuture<Void> reached = new CompletableFuture<>();
     CompletableFuture<Void> onLoop = reached.thenRunAsync(() -> {}, group.loop());
-    run().ifPresent(run -> run.progress.watch(position, reached));
+    run().ifPresent(run -> run.progress.watch(point, reached));
     return onLoop;
   }
 
@@ -93,12 +93,12 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
-  public void noteAcknowledged(LogPosition position) {
-    run().ifPresent(run -> run.noteAcknowledged(position));
+  public void noteAcknowledged(LogPoint point) {
+    run().ifPresent(run -> run.noteAcknowledged(point));
   }
 
   @Override
-  public CompletableFuture<Optional<LogPosition>> remind(String node, LogPosition entry) {
+  public CompletableFuture<Optional<LogPoint>> remind(String node, LogPoint entry) {
     return CompletableFuture.supplyAsync(
         () -> run().flatMap(run -> run.admission.remind(node, entry)), group.context().loop());
   }
@@ -119,8 +119,8 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
-  public CompletableFuture<LogPosition> acknowledged() {
-    return supervisor.custody().read().thenApply(entry -> entry.orElse(LogPosition.START));
+  public CompletableFuture<LogPoint> acknowledged() {
+    return supervisor.custody().read().thenApply(entry -> entry.orElse(LogPoint.START));
   }
 
   @Override

@@ -9,7 +9,7 @@ import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.LeaderLease;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Outcome.Reason;
 import dev.rangefence.raft.StateMachine;
@@ -72,9 +72,9 @@ final class LeaderTerm<C, R> {
 
   /** An entry with no command, which shows by being applied that all before it have been. */
   final class Marker implements Closure {
-    final Consumer<Optional<LogPosition>> applied;
+    final Consumer<Optional<LogPoint>> applied;
 
-    private Marker(Consumer<Optional<LogPosition>> applied) {
+    private Marker(Consumer<Optional<LogPoint>> applied) {
       this.applied = applied;
     }
 
@@ -142,8 +142,8 @@ final class LeaderTerm<C, R> {
   }
 
   /** Puts a new entry through the log, if this replica leads. */
-  CompletableFuture<Optional<LogPosition>> prove() {
-    CompletableFuture<Optional<LogPosition>> proof = new CompletableFuture<>();
+  CompletableFuture<Optional<LogPoint>> prove() {
+    CompletableFuture<Optional<LogPoint>> proof = new CompletableFuture<>();
     if (leading()) {
       mark(leadingTerm, proof::complete);
     } else {
@@ -159,8 +159,8 @@ final class LeaderTerm<C, R> {
     long change = ++changes;
     mark(
         term,
-        position -> {
-          if (position.isPresent()) {
+        point -> {
+          if (point.isPresent()) {
             lead(change, term);
           } else {
             loop.schedule(RETRY_PAUSE, () -> retry(change, term));
@@ -208,7 +208,7 @@ final class LeaderTerm<C, R> {
     return node.getCurrentConf().contains(node.getServerId());
   }
 
-  private void mark(long term, Consumer<Optional<LogPosition>> applied) {
+  private void mark(long term, Consumer<Optional<LogPoint>> applied) {
     node.apply(new Task(Commands.marker(), new Marker(applied), term));
   }
 

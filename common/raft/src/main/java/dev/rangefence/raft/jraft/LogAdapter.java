@@ -99,7 +99,7 @@ final class LogAdapter implements LogStorage, ReadAhead.Source {
   /** While a follower is away, each heartbeat and barrier asks for the last entry that it had. */
   private @Nullable LogEntry read(long index) throws IOException {
     LogEntry entry = lastRead;
-    LogId id = log.positionAt(index).map(now -> new LogId(index, now.term())).orElse(null);
+    LogId id = log.pointAt(index).map(now -> new LogId(index, now.term())).orElse(null);
     if (entry == null || !entry.getId().equals(id)) {
       entry = log.read(index).map(LogAdapter::toEntry).orElse(null);
       lastRead = entry;

@@ -15,7 +15,7 @@ import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.disk.DamagedException;
@@ -66,7 +66,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   private CompletableFuture<Boolean> lastBatch = CompletableFuture.completedFuture(true);
   private boolean broken;
   private volatile long appliedIndex;
-  private volatile LogPosition position = LogPosition.START;
+  private volatile LogPoint point = LogPoint.START;
   private volatile boolean cutsLog;
   private volatile @Nullable String followed;
 
@@ -103,8 +103,8 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     return appliedIndex;
   }
 
-  LogPosition position() {
-    return position;
+  LogPoint point() {
+    return point;
   }
 
   /** A running total of the log that has passed through here. */
@@ -140,12 +140,12 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     List<LeaderTerm<C, R>.@Nullable Submission> submissions = new ArrayList<>();
     List<Runnable> markers = new ArrayList<>(0);
     long bytes = 0;
-    LogPosition last = LogPosition.START;
+    LogPoint last = LogPoint.START;
     // A marker ends its batch, so that it is seen to be applied before anything after it is.
     for (; log.hasNext() && bytes < MAX_BATCH_BYTES && markers.isEmpty(); log.next()) {
       ByteBuffer data = log.getData();
       bytes += data.remaining() + ENTRY_OVERHEAD_BYTES;
-      LogPosition here = new LogPosition(log.getTerm(), log.getIndex());
+      LogPoint here = new LogPoint(log.getTerm(), log.getIndex());
       last = here;
       if (log.done() instanceof LeaderTerm<?, ?>.Marker marker) {
         markers.add(() -> marker.applied.accept(Optional.of(here)));
@@ -159,10 +159,10 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     logBytes.addAndGet(bytes);
     lastBatch.join();
     applying.start();
-    LogPosition end = last;
+    LogPoint end = last;
     lastBatch =
         post(() -> {
-          position = end;
+          point = end;
           if (!entries.isEmpty()) {
             apply(entries, submissions);
           }
@@ -188,7 +188,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   @Override
   public void onSnapshotSave(SnapshotWriter jraft, Closure done) {
     SnapshotMeta meta = jraft.getCurrentMeta();
-    LogPosition end = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+    LogPoint end = new LogPoint(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
     Bytes raftState = ancestry.addTo(meta);
     post(
             () -> {
@@ -225,7 +225,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     boolean fromLeader = followed != null;
     return post(
             () -> {
-              position = snapshot.position();
+              point = snapshot.point();
               if (fromLeader || appliedIndex < snapshot.commandIndex()) {
                 machine.restore(shelf.filesOf(snapshot));
                 appliedIndex = Math.max(snapshot.commandIndex(), machine.appliedIndex());

@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.raft.admission.LocalReplica;
@@ -68,8 +68,8 @@ final class NodeView implements LocalReplica {
 
   @Override
   public ReplicaState state() {
-    LogPosition last = log.last();
-    LogPosition snapshot = shelf.latest().map(Manifest::position).orElse(LogPosition.START);
+    LogPoint last = log.last();
+    LogPoint snapshot = shelf.latest().map(Manifest::point).orElse(LogPoint.START);
     PeerId leader = node.getLeaderId();
     return new ReplicaState(
         vitals.term(),
@@ -91,12 +91,12 @@ final class NodeView implements LocalReplica {
   }
 
   @Override
-  public LogPosition acknowledged() {
-    return acknowledged.position();
+  public LogPoint acknowledged() {
+    return acknowledged.point();
   }
 
   @Override
-  public CompletableFuture<Optional<LogPosition>> prove() {
+  public CompletableFuture<Optional<LogPoint>> prove() {
     return CompletableFuture.supplyAsync(leaderTerm::prove, machineLoop)
         .thenCompose(Function.identity())
         .completeOnTimeout(

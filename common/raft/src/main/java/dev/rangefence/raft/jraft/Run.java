@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Outcome.Reason;
 import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.Ancestry;
@@ -222,8 +222,8 @@ final class Run<C, R> {
   }
 
   /** Within one term, all that comes before an acknowledged entry is as safe as that. */
-  void noteAcknowledged(LogPosition entry) {
-    LogPosition last = log.last();
+  void noteAcknowledged(LogPoint entry) {
+    LogPoint last = log.last();
     if (last.term() == entry.term()) {
       acknowledged.note(last.reaches(entry) ? entry : last);
     }
@@ -242,10 +242,10 @@ final class Run<C, R> {
 
   /** Whether the machine's files could be made again with every acknowledged entry. */
   boolean logIsWhole() {
-    return forks.snapshotEnd().max(log.last()).reaches(acknowledged.position());
+    return forks.snapshotEnd().max(log.last()).reaches(acknowledged.point());
   }
 
-  LogPosition last() {
+  LogPoint last() {
     return replica.state().last();
   }
 

@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.codec.Codec;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
@@ -41,7 +41,7 @@ record StoredAncestry(Shelf shelf, SegmentLog log) {
   private Ancestry upTo(long index) {
     Ancestry known = shelf.latest().map(StoredAncestry::of).orElse(Ancestry.NONE);
     while (known.last().index() < index) {
-      Optional<LogPosition> next = log.positionAt(known.last().index() + 1);
+      Optional<LogPoint> next = log.pointAt(known.last().index() + 1);
       if (next.isEmpty()) {
         break; // An uncommitted tail has just been cut off.
       }
@@ -50,18 +50,18 @@ record StoredAncestry(Shelf shelf, SegmentLog log) {
     return known;
   }
 
-  private LogPosition endOfTerm(LogPosition first, long limit) {
+  private LogPoint endOfTerm(LogPoint first, long limit) {
     long inside = first.index();
     long beyond = limit + 1;
     while (beyond - inside > 1) {
       long middle = (inside + beyond) >>> 1;
-      if (log.positionAt(middle).filter(it -> it.term() == first.term()).isPresent()) {
+      if (log.pointAt(middle).filter(it -> it.term() == first.term()).isPresent()) {
         inside = middle;
       } else {
         beyond = middle;
       }
     }
-    return new LogPosition(first.term(), inside);
+    return new LogPoint(first.term(), inside);
   }
 
   /** A snapshot that 0.3.2 or an earlier release took has no such field. */
@@ -72,7 +72,7 @@ record StoredAncestry(Shelf shelf, SegmentLog log) {
             .getField(FIELD)
             .getLengthDelimitedList();
     return stored.isEmpty()
-        ? Ancestry.NONE.then(snapshot.position())
+        ? Ancestry.NONE.then(snapshot.point())
         : CODEC.decode(stored.getFirst().toByteArray());
   }
 }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.DiskState;
 import dev.rangefence.raft.admission.Roster;
@@ -50,7 +50,7 @@ final class Supervisor<C, R> {
   private volatile CompletableFuture<Optional<Throwable>> runEnd = new CompletableFuture<>();
   private volatile @Nullable Roster roster;
   private volatile @Nullable Run<C, R> run;
-  private volatile Supplier<LogPosition> position = () -> LogPosition.START;
+  private volatile Supplier<LogPoint> point = () -> LogPoint.START;
   private volatile List<Member> hints = List.of();
   private volatile String whyDown = "starting";
   private volatile boolean damageReported;
@@ -104,8 +104,8 @@ final class Supervisor<C, R> {
   }
 
   /** A run that is being stopped may still deliver outcomes, which this must cover. */
-  LogPosition position() {
-    return position.get();
+  LogPoint point() {
+    return point.get();
   }
 
   Custody custody() {
@@ -216,7 +216,7 @@ final class Supervisor<C, R> {
       current.start();
       Run<C, R> started = current;
       CompletableFuture.runAsync(started::join, context.loop()).join();
-      position = started.driver::position;
+      point = started.driver::point;
       run = started;
     } catch (IOException | RuntimeException e) {
       end.complete(Optional.of(e));

@@ -3,7 +3,7 @@ package dev.rangefence.raft.jraft;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.Message;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +18,11 @@ final class VoterProgress {
   private final String self;
 
   /** The last index that each has stored, and in which term of this leader. */
-  private final Map<String, LogPosition> stored = new HashMap<>();
+  private final Map<String, LogPoint> stored = new HashMap<>();
 
   private List<String> voters = List.of();
   private List<String> logged = List.of();
-  private LogPosition watched = LogPosition.START;
+  private LogPoint watched = LogPoint.START;
   private CompletableFuture<Void> reached = CompletableFuture.completedFuture(null);
 
   VoterProgress(String self) {
@@ -41,13 +41,13 @@ final class VoterProgress {
     check();
   }
 
-  synchronized void watch(LogPosition position, CompletableFuture<Void> onEveryVoter) {
-    watched = position;
+  synchronized void watch(LogPoint point, CompletableFuture<Void> onEveryVoter) {
+    watched = point;
     reached = onEveryVoter;
     check();
   }
 
-  void storedHere(LogPosition last) {
+  void storedHere(LogPoint last) {
     note(self, last);
   }
 
@@ -56,17 +56,17 @@ final class VoterProgress {
         && response instanceof AppendEntriesResponse answer
         && answer.getSuccess()) {
       long index = append.getPrevLogIndex() + append.getEntriesCount();
-      note(follower, new LogPosition(append.getTerm(), index));
+      note(follower, new LogPoint(append.getTerm(), index));
     }
   }
 
   /** The last index that {@code follower} has told this leader it has, or 0. */
   synchronized long storedBy(String follower) {
-    return stored.getOrDefault(follower, LogPosition.START).index();
+    return stored.getOrDefault(follower, LogPoint.START).index();
   }
 
-  private synchronized void note(String voter, LogPosition position) {
-    stored.merge(voter, position, LogPosition::max);
+  private synchronized void note(String voter, LogPoint point) {
+    stored.merge(voter, point, LogPoint::max);
     check();
   }
 
@@ -80,7 +80,7 @@ final class VoterProgress {
   }
 
   private boolean hasWatched(String voter) {
-    LogPosition has = stored.getOrDefault(voter, LogPosition.START);
+    LogPoint has = stored.getOrDefault(voter, LogPoint.START);
     return has.term() >= watched.term() && has.index() >= watched.index();
   }
 }

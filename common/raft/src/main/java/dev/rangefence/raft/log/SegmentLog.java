@@ -2,7 +2,7 @@ package dev.rangefence.raft.log;
 
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.log.Directory.Place;
 import java.io.Closeable;
@@ -92,14 +92,14 @@ public final class SegmentLog implements Closeable {
   }
 
   /** The last entry, or the start if there is none. */
-  public LogPosition last() {
+  public LogPoint last() {
     synchronized (directory) {
-      return positionAt(lastIndex()).orElse(LogPosition.START);
+      return pointAt(lastIndex()).orElse(LogPoint.START);
     }
   }
 
-  public Optional<LogPosition> positionAt(long index) {
-    return Optional.ofNullable(directory.find(index)).map(it -> new LogPosition(it.term(), index));
+  public Optional<LogPoint> pointAt(long index) {
+    return Optional.ofNullable(directory.find(index)).map(it -> new LogPoint(it.term(), index));
   }
 
   public Optional<LogRecord> read(long index) throws IOException {

@@ -44,8 +44,8 @@ public final class Download {
   /** Room for the log that the replica takes once it has the snapshot. */
   private static final int BYTES_PER_SPARE_BYTE = 8;
 
-  private static final int CLAIM_TRIES = 50;
-  private static final Duration CLAIM_PAUSE = Duration.ofMillis(100);
+  private static final int BOOK_TRIES = 50;
+  private static final Duration BOOK_PAUSE = Duration.ofMillis(100);
 
   private final String group;
   private final long index;
@@ -86,7 +86,7 @@ public final class Download {
             .filter(part -> !Files.exists(waiting(part)))
             .mapToLong(Part::bytes)
             .sum();
-    long claimedBytes = claim(withSpare(missingBytes), withSpare(manifest.bytes()));
+    long bookedBytes = book(withSpare(missingBytes), withSpare(manifest.bytes()));
     try {
       Path draft = shelf.newDraft();
       for (int number = 0; number < manifest.parts().size(); number++) {
@@ -96,12 +96,12 @@ public final class Download {
           fetch(number, part);
           onFile.accept(Duration.ofNanos(System.nanoTime() - startNanos));
           disk.release(part.bytes());
-          claimedBytes -= part.bytes();
+          bookedBytes -= part.bytes();
         }
         Files.createLink(draft.resolve(part.name()), waiting(part));
       }
     } finally {
-      disk.release(claimedBytes);
+      disk.release(bookedBytes);
     }
     shelf.publish(manifest);
   }
@@ -126,18 +126,18 @@ public final class Download {
    *
    * @param bytesAfresh what a copy takes once the replica's files, shared ones too, are gone
    */
-  private long claim(long bytes, long bytesAfresh) throws IOException {
+  private long book(long bytes, long bytesAfresh) throws IOException {
     boolean inTheWay = shelf.latest().isPresent();
-    for (int tries = 1; !disk.claim(bytes); tries++) {
+    for (int tries = 1; !disk.book(bytes); tries++) {
       inTheWay = inTheWay && disk.wouldFitAlone(bytesAfresh, shelf.replicaBytes());
       if (cancelled.isDone()) {
         throw new IOException(cancelled.join().toString());
-      } else if (tries == CLAIM_TRIES) {
+      } else if (tries == BOOK_TRIES) {
         throw inTheWay
             ? new NoRoomException(bytes)
             : new IOException("the disk has no room for " + bytes + " bytes");
       }
-      LockSupport.parkNanos(CLAIM_PAUSE.toNanos());
+      LockSupport.parkNanos(BOOK_PAUSE.toNanos());
     }
     return bytes;
   }

@@ -3,7 +3,7 @@ package dev.rangefence.raft.snapshot;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.disk.CheckedFile;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.disk.FileCheck;
@@ -93,7 +93,7 @@ public final class Shelf {
   }
 
   /** Makes the draft, which a machine has filled, the latest snapshot. */
-  public void publish(LogPosition position, long commandIndex, Bytes raftState) throws IOException {
+  public void publish(LogPoint point, long commandIndex, Bytes raftState) throws IOException {
     Map<String, Part> earlier = new HashMap<>();
     latest().ifPresent(it -> it.parts().forEach(part -> earlier.put(part.name(), part)));
     List<Part> parts = new ArrayList<>();
@@ -101,7 +101,7 @@ public final class Shelf {
       parts.add(describe(file, earlier));
     }
     Manifest before = latest;
-    store(new Manifest(position, commandIndex, raftState, parts));
+    store(new Manifest(point, commandIndex, raftState, parts));
     if (before != null && !isWanted(before.index())) {
       Shrinker.shrink(
           Folders.list(filesOf(before)).stream().filter(file -> !isShared(file)).toList());

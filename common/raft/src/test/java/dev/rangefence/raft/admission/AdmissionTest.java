@@ -2,7 +2,7 @@ package dev.rangefence.raft.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.testkit.SimWorld;
@@ -53,7 +53,7 @@ class AdmissionTest extends HandPlayedGroup {
   void aLeaderAdmitsWithoutTheWitnessesAndWithoutANewTerm() {
     found(3);
     long term = node(0).disk.term();
-    LogPosition before = node(0).disk.last();
+    LogPoint before = node(0).disk.last();
     node(1).wipe();
     node(1).start();
     settle();
@@ -219,7 +219,7 @@ class AdmissionTest extends HandPlayedGroup {
   @Test
   void norDoesOneGetInThroughALeaderWithALowerTerm() {
     List<Disk> abandoned = goBackWithTheClock();
-    // A peer's failed claim has left it as high a term, so this disk has not outrun them all.
+    // A peer's failed bid has left it as high a term, so this disk has not outrun them all.
     node(1).disk = new Disk(node(1).disk.roster(), abandoned.get(0).term(), node(1).disk.log());
     node(0).disk = withBoots(abandoned.get(0), node(0).roster.boots());
     node(0).start();
@@ -231,7 +231,7 @@ class AdmissionTest extends HandPlayedGroup {
   @Test
   void onceTheyAreEmptiedTheGroupResumesFromTheDiskThatIsLeft() {
     restartOn(goBackWithTheClock().subList(0, 2));
-    LogPosition revocation = acknowledged;
+    LogPoint revocation = acknowledged;
     foundAgainFrom(node(2).disk);
 
     assertThat(disks())
@@ -339,7 +339,7 @@ class AdmissionTest extends HandPlayedGroup {
       restartOn(disks());
       node(0).lead();
     }
-    acknowledged = LogPosition.START;
+    acknowledged = LogPoint.START;
     promisedTerm = 0;
     process.clock().stepWall(wallStep);
     return disks();
@@ -467,7 +467,7 @@ class AdmissionTest extends HandPlayedGroup {
   }
 
   @Test
-  void aReplicaThatMissedAClaimDoesNotVoteInItsTerm() {
+  void aReplicaThatMissedABidDoesNotVoteInItsTerm() {
     found(3);
     node(0).kill();
     node(1).start();
@@ -501,7 +501,7 @@ class AdmissionTest extends HandPlayedGroup {
   void aFloorThatDiedWithItsHolderIsGivenUp() {
     found(3);
     nodes.forEach(Node::kill);
-    LogPosition tail = new LogPosition(acknowledged.term(), acknowledged.index() + 1);
+    LogPoint tail = new LogPoint(acknowledged.term(), acknowledged.index() + 1);
     node(0).disk = new Disk(node(0).disk.roster(), tail.term(), node(0).disk.log().then(tail));
     nodes.forEach(Node::start);
     settle();

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.testkit.SimProcess;
@@ -28,7 +28,7 @@ class HandPlayedGroup {
   final List<Node> nodes = new ArrayList<>();
   final List<Witnesses.Question> questions = new ArrayList<>();
   List<Member> founders;
-  LogPosition acknowledged = LogPosition.START;
+  LogPoint acknowledged = LogPoint.START;
   boolean witnessesAnswer = true;
   boolean witnessesAreSkipped;
   long promisedTerm;
@@ -41,7 +41,7 @@ class HandPlayedGroup {
   }
 
   record Disk(Roster.Image roster, long term, Ancestry log) {
-    LogPosition last() {
+    LogPoint last() {
       return log.last();
     }
   }
@@ -49,7 +49,7 @@ class HandPlayedGroup {
   final class Node implements LocalReplica {
     final Member member;
     Disk disk;
-    LogPosition remembered = LogPosition.START;
+    LogPoint remembered = LogPoint.START;
     Roster roster;
     Admission admission;
     Gossip gossip;
@@ -67,7 +67,7 @@ class HandPlayedGroup {
 
     void wipe() {
       disk = new Disk(Roster.Image.blank(member), 0, Ancestry.NONE);
-      remembered = LogPosition.START;
+      remembered = LogPoint.START;
     }
 
     void start() {
@@ -119,11 +119,11 @@ class HandPlayedGroup {
     }
 
     @Override
-    public CompletableFuture<Optional<LogPosition>> prove() {
+    public CompletableFuture<Optional<LogPoint>> prove() {
       if (!member.name().equals(leader) || 2 * followers().count() <= founders.size()) {
         return completedFuture(Optional.empty());
       }
-      LogPosition entry = new LogPosition(disk.term(), disk.last().index() + 1);
+      LogPoint entry = new LogPoint(disk.term(), disk.last().index() + 1);
       Ancestry before = disk.log();
       List<Node> level = followers().filter(node -> isLevelWith(node, before)).toList();
       if (2 * level.size() <= founders.size()) {
@@ -140,7 +140,7 @@ class HandPlayedGroup {
     }
 
     @Override
-    public LogPosition acknowledged() {
+    public LogPoint acknowledged() {
       return remembered;
     }
 

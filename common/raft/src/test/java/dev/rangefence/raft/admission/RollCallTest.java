@@ -3,7 +3,7 @@ package dev.rangefence.raft.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ class RollCallTest {
 
   @Test
   void aWipedVoterWaitsForTheOldOneWithWhichItMayHaveCommitted() {
-    Report wiped = report("b", DiskState.NEW, LogPosition.START, List.of());
+    Report wiped = report("b", DiskState.NEW, LogPoint.START, List.of());
 
     assertThat(new RollCall(wiped, List.of(intact("c"), intact("d"))).occasion()).isEmpty();
     assertThat(new RollCall(wiped, List.of(intact("a"), intact("c"), intact("d"))).occasion())
@@ -33,10 +33,10 @@ class RollCallTest {
   }
 
   private static Report intact(String name) {
-    return report(name, DiskState.INTACT, new LogPosition(1, 9), SWAP);
+    return report(name, DiskState.INTACT, new LogPoint(1, 9), SWAP);
   }
 
-  private static Report report(String name, DiskState disk, LogPosition last, List<String> voters) {
+  private static Report report(String name, DiskState disk, LogPoint last, List<String> voters) {
     ReplicaState state = new ReplicaState(1, last, voters, null, false, false, false);
     return new Report(
         new Member(name, new Address(name, 1)), 7, List.of(), disk, state, List.of(), null);

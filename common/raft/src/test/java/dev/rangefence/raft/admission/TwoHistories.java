@@ -3,7 +3,7 @@ package dev.rangefence.raft.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.Node;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,10 +21,10 @@ import java.util.stream.Stream;
 final class TwoHistories extends HandPlayedGroup {
   private static final Duration CALM = Duration.ofSeconds(12);
 
-  /** Disks hold the {@code writes} themselves too, since two histories may share positions. */
-  private record Copy(Disk disk, LogPosition remembered, List<Integer> writes) {}
+  /** Disks hold the {@code writes} themselves too, since two histories may share points. */
+  private record Copy(Disk disk, LogPoint remembered, List<Integer> writes) {}
 
-  private record Moment(List<Copy> copies, LogPosition acknowledged, long promisedTerm) {}
+  private record Moment(List<Copy> copies, LogPoint acknowledged, long promisedTerm) {}
 
   private final RandomGenerator random = world.random();
   private final Map<Node, List<Integer>> writes = new HashMap<>();
@@ -57,8 +57,8 @@ final class TwoHistories extends HandPlayedGroup {
     returnTo(snapshot);
   }
 
-  /** Plants a bug: a replica keeps only the first position that it hears of after each leap. */
-  TwoHistories keepingFirstPositions() {
+  /** Plants a bug: a replica keeps only the first point that it hears of after each leap. */
+  TwoHistories keepingFirstPoints() {
     keepsFirst = true;
     return this;
   }
@@ -155,7 +155,7 @@ final class TwoHistories extends HandPlayedGroup {
 
   private boolean elect(Node candidate) {
     long term = followers().mapToLong(node -> node.disk.term()).max().orElse(0) + 1;
-    LogPosition last = candidate.disk.last();
+    LogPoint last = candidate.disk.last();
     List<Node> voters =
         hearing(term)
             .filter(node -> node.admission.mayVoteFor(last) && last.reaches(node.disk.last()))
@@ -170,7 +170,7 @@ final class TwoHistories extends HandPlayedGroup {
 
   private boolean append(Node leader) {
     String name = leader.member.name();
-    LogPosition entry = new LogPosition(leader.disk.term(), leader.disk.last().index() + 1);
+    LogPoint entry = new LogPoint(leader.disk.term(), leader.disk.last().index() + 1);
     Ancestry log = leader.disk.log().then(entry);
     List<Integer> content =
         Stream.concat(writes.get(leader).stream(), Stream.of(++lastWrite)).toList();

@@ -32,8 +32,8 @@ public class TwoHistoriesTest {
   }
 
   @Test
-  void withOnlyTheFirstPositionOfAnEraKeptSuchASnapshotHidesTheLoss() {
-    assertThat(failures("first", it -> it.keepingFirstPositions().playWithALiveSnapshot()))
+  void withOnlyTheFirstPointOfAnEraKeptSuchASnapshotHidesTheLoss() {
+    assertThat(failures("first", it -> it.keepingFirstPoints().playWithALiveSnapshot()))
         .contains("what the keeper has");
   }
 

@@ -3,7 +3,7 @@ package dev.rangefence.raft.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Bytes;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.snapshot.Shelf;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +39,6 @@ class ShrinkerTest {
   }
 
   private static void publish(Shelf shelf, long index) throws IOException {
-    shelf.publish(new LogPosition(1, index), index, Bytes.utf8(""));
+    shelf.publish(new LogPoint(1, index), index, Bytes.utf8(""));
   }
 }

@@ -2,7 +2,7 @@ package dev.rangefence.raft.fake;
 
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LeaderLease;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.StateMachine;
@@ -92,8 +92,8 @@ public final class FakeGroup {
   }
 
   /** The last committed entry. */
-  public LogPosition end() {
-    return new LogPosition(log.getLast().term(), log.size());
+  public LogPoint end() {
+    return new LogPoint(log.getLast().term(), log.size());
   }
 
   /** Puts every disk back to when the log had {@code entries}. All replicas must have crashed. */
@@ -138,7 +138,7 @@ public final class FakeGroup {
     raft.later(this::tick);
   }
 
-  boolean has(LogPosition entry) {
+  boolean has(LogPoint entry) {
     return entry.index() == 0
         || (entry.index() <= log.size() && log.get((int) entry.index() - 1).term() == entry.term());
   }
@@ -147,7 +147,7 @@ public final class FakeGroup {
   Ancestry ancestry() {
     Map<Long, Ancestry.Era> eras = new TreeMap<>();
     for (int index = 1; index <= log.size(); index++) {
-      LogPosition entry = new LogPosition(log.get(index - 1).term(), index);
+      LogPoint entry = new LogPoint(log.get(index - 1).term(), index);
       eras.merge(
           entry.term(),
           new Ancestry.Era(entry, entry),

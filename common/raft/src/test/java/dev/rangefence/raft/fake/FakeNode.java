@@ -3,7 +3,7 @@ package dev.rangefence.raft.fake;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
@@ -27,7 +27,7 @@ final class FakeNode implements Consensus {
   final Set<String> stored = new TreeSet<>();
   private final Map<String, FakeReplica<?, ?>> open = new TreeMap<>();
   final Map<String, Witnesses> witnesses = new TreeMap<>();
-  final Map<String, LogPosition> acknowledged = new TreeMap<>();
+  final Map<String, LogPoint> acknowledged = new TreeMap<>();
   final List<String> setAside = new ArrayList<>();
   Member self;
 

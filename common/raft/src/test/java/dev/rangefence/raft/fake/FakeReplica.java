@@ -6,7 +6,7 @@ import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LeaderLease;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Outcome;
@@ -53,7 +53,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   private Optional<Member> leaderHint = Optional.empty();
   private CompletableFuture<Void> onEveryVoter = new CompletableFuture<>();
   private long seenNanos;
-  private long position;
+  private long point;
   private long skipThrough;
   private long leadingTerm;
   private boolean opened;
@@ -116,18 +116,16 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   @Override
   public boolean leadsByLease() {
-    return leading() && position >= committed && lease.use();
+    return leading() && point >= committed && lease.use();
   }
 
   @Override
-  public LogPosition position() {
-    return position == 0
-        ? LogPosition.START
-        : new LogPosition(group.log.get((int) position - 1).term(), position);
+  public LogPoint point() {
+    return point == 0 ? LogPoint.START : new LogPoint(group.log.get((int) point - 1).term(), point);
   }
 
   @Override
-  public CompletableFuture<Void> onEveryVoter(LogPosition entry) {
+  public CompletableFuture<Void> onEveryVoter(LogPoint entry) {
     onEveryVoter = new CompletableFuture<>();
     group.raft.later(this::wake);
     return onEveryVoter;
@@ -148,14 +146,13 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
-  public void noteAcknowledged(LogPosition position) {
-    node.acknowledged.merge(group.name, position, LogPosition::max);
+  public void noteAcknowledged(LogPoint point) {
+    node.acknowledged.merge(group.name, point, LogPoint::max);
   }
 
   @Override
-  public CompletableFuture<Optional<LogPosition>> remind(String node, LogPosition entry) {
-    return CompletableFuture.completedFuture(
-        Optional.of(position()).filter(it -> it.reaches(entry)));
+  public CompletableFuture<Optional<LogPoint>> remind(String node, LogPoint entry) {
+    return CompletableFuture.completedFuture(Optional.of(point()).filter(it -> it.reaches(entry)));
   }
 
   @Override
@@ -170,7 +167,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   @Override
   public CompletableFuture<Disposal> disposal(long retiredTerm) {
-    LogPosition entry = acknowledged().join();
+    LogPoint entry = acknowledged().join();
     boolean dropped = group.leaderHasMajority() && !membership().hasVoter(self.name());
     boolean givenAway = retiredTerm != 0 && entry.index() > group.lastIndexBeforeLeap;
     boolean proven = entry.index() == 0 || ((dropped || givenAway) && group.has(entry));
@@ -178,9 +175,9 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
-  public CompletableFuture<LogPosition> acknowledged() {
+  public CompletableFuture<LogPoint> acknowledged() {
     return CompletableFuture.completedFuture(
-        node.acknowledged.getOrDefault(group.name, LogPosition.START));
+        node.acknowledged.getOrDefault(group.name, LogPoint.START));
   }
 
   @Override
@@ -238,7 +235,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   @Override
   public ReplicaStatus status() {
-    return new ReplicaStatus(group.term, position, position == 0 ? "catching up" : null);
+    return new ReplicaStatus(group.term, point, point == 0 ? "catching up" : null);
   }
 
   boolean alive() {
@@ -259,8 +256,8 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   void takeSnapshot() {
     run(() -> {
-      if (position >= skipThrough) {
-        group.storeSnapshot(position, target -> machine.snapshot().writeTo(target));
+      if (point >= skipThrough) {
+        group.storeSnapshot(point, target -> machine.snapshot().writeTo(target));
       }
     });
   }
@@ -293,7 +290,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
     machine.open(Files.createDirectories(folder));
     opened = true;
     skipThrough = machine.appliedIndex();
-    position = 0;
+    point = 0;
   }
 
   private void catchUp() throws IOException {
@@ -307,19 +304,19 @@ final class FakeReplica<C, R> implements Replica<C, R> {
             .filter(leader -> !leader.dead || leaderHint.isPresent())
             .map(leader -> leader.self);
     FakeGroup.Snapshot snapshot = group.snapshot;
-    if (snapshot != null && position < snapshot.index()) {
+    if (snapshot != null && point < snapshot.index()) {
       stepDown();
       if (skipThrough < snapshot.index()) {
         machine.restore(snapshot.folder());
         skipThrough = machine.appliedIndex();
       }
-      position = snapshot.index();
+      point = snapshot.index();
     }
-    while (position < group.log.size() && !dead) {
+    while (point < group.log.size() && !dead) {
       applyNext();
     }
     for (Barrier barrier : List.copyOf(confirmed)) {
-      if (barrier.index() <= position && confirmed.remove(barrier)) {
+      if (barrier.index() <= point && confirmed.remove(barrier)) {
         lease.prove(barrier.start());
         barrier.result().complete(true);
       }
@@ -327,7 +324,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
     if (leading() && group.isEveryVoterLive()) {
       onEveryVoter.complete(null);
     }
-    long sinceSnapshot = position - (snapshot == null ? 0 : snapshot.index());
+    long sinceSnapshot = point - (snapshot == null ? 0 : snapshot.index());
     if (leading() && equals(group.leader) && sinceSnapshot >= group.raft.snapshotEvery) {
       takeSnapshot();
     }
@@ -335,9 +332,9 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   /** Applies the entry that opens a term, or a batch of one term's commands. */
   private void applyNext() throws IOException {
-    FakeGroup.Logged first = group.log.get((int) position);
+    FakeGroup.Logged first = group.log.get((int) point);
     if (first.command() == null) {
-      position++;
+      point++;
       stepDown();
       if (first.term() == group.term && equals(group.leader)) {
         leadingTerm = first.term();
@@ -349,10 +346,10 @@ final class FakeReplica<C, R> implements Replica<C, R> {
       stepDown();
     }
     List<Entry<C>> batch = new ArrayList<>();
-    while (position < group.log.size() && group.log.get((int) position).command() != null) {
-      byte[] command = group.log.get((int) position++).command();
-      if (position > skipThrough) {
-        batch.add(new Entry<>(position, machine.codec().decode(command)));
+    while (point < group.log.size() && group.log.get((int) point).command() != null) {
+      byte[] command = group.log.get((int) point++).command();
+      if (point > skipThrough) {
+        batch.add(new Entry<>(point, machine.codec().decode(command)));
       }
     }
     List<R> results = batch.isEmpty() ? List.of() : machine.apply(batch);

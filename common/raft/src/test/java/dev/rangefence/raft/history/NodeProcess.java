@@ -12,7 +12,7 @@ import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.NettyServer;
 import dev.rangefence.raft.Consensus;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
@@ -196,10 +196,10 @@ final class NodeProcess {
 
   /** Sends an answer to its client by way of the witness, who tells a leader that it refuses. */
   private CompletableFuture<Void> answer(Runnable arrival) {
-    LogPosition position = replica.position();
+    LogPoint point = replica.point();
     return answersFlow.thenRunAsync(
         () -> {
-          if (alive && trial.witness.accepts(position)) {
+          if (alive && trial.witness.accepts(point)) {
             arrival.run();
           } else {
             replica.notePromise(trial.witness.promisedTerm());

@@ -3,7 +3,7 @@ package dev.rangefence.raft.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.mutation.Mutant;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.admission.DiskState;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
@@ -48,13 +48,13 @@ class PlantedBugsTest {
         WRONG_ANSWER,
         Story.WIPED_AND_NOT_CAUGHT_UP,
         3,
-        new Mutant("raft.admission.RollCall", "longestLog", constant(LogPosition.class, "START")));
+        new Mutant("raft.admission.RollCall", "longestLog", constant(LogPoint.class, "START")));
   }
 
   @Test
   void withTheWitnessesIgnoredARollbackLosesWrites() {
     Mutant mutant =
-        new Mutant("raft.Witnesses$Answer", "acknowledged", constant(LogPosition.class, "START"));
+        new Mutant("raft.Witnesses$Answer", "acknowledged", constant(LogPoint.class, "START"));
     assertCaught(WRONG_ANSWER, Story.ROLLBACK_IN_PLACE, 3, mutant);
     assertCaught(WRONG_ANSWER, Story.FOUNDER_FORGETS, 1, mutant);
   }

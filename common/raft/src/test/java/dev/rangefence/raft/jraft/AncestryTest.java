@@ -2,7 +2,7 @@ package dev.rangefence.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class AncestryTest {
   void snapshotsTellAnEntryThatTheyHoldFromOneOfAnotherHistory() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, OFTEN, Diary::new)) {
       group.write(5, 10);
-      LogPosition own = group.leader().replica.position();
+      LogPoint own = group.leader().replica.point();
       restart(group, own);
       TestNode refilled = group.others(group.leader()).getFirst();
       group.awaitAgreement();
@@ -28,7 +28,7 @@ class AncestryTest {
       group.awaitAgreement();
       assertThat(refilled.diary.restores.get()).isPositive();
 
-      restart(group, new LogPosition(own.term() + 1_000_000, own.index() + 1));
+      restart(group, new LogPoint(own.term() + 1_000_000, own.index() + 1));
       for (TestNode node : group.nodes) {
         group.await("a refusal", () -> String.valueOf(node.trouble()).contains("abandoned"));
       }
@@ -39,7 +39,7 @@ class AncestryTest {
     }
   }
 
-  private static void restart(TestGroup group, LogPosition acknowledged) throws IOException {
+  private static void restart(TestGroup group, LogPoint acknowledged) throws IOException {
     group.nodes.forEach(TestNode::kill);
     group.witness.remember(acknowledged);
     for (TestNode node : group.nodes) {

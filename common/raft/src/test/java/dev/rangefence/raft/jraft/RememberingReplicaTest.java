@@ -3,7 +3,7 @@ package dev.rangefence.raft.jraft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.raft.Disposal;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.raft.admission.Roster;
@@ -127,7 +127,7 @@ class RememberingReplicaTest {
       for (TestNode node : group.nodes) {
         node.wipe();
       }
-      group.witness.goBackTo(new Witnesses.Answer(LogPosition.START, 0));
+      group.witness.goBackTo(new Witnesses.Answer(LogPoint.START, 0));
       start(group.nodes);
       writeAndTell(group);
       TestNode keeper = group.nodes.getLast();
@@ -237,20 +237,20 @@ class RememberingReplicaTest {
   private static void writeAndTell(TestGroup group) {
     group.await("a start", () -> group.nodes.stream().allMatch(it -> it.trouble() == null));
     group.write(5, 10);
-    LogPosition position = group.leader().replica.position();
+    LogPoint point = group.leader().replica.point();
     for (TestNode node : group.nodes) {
       group.await(
           "the position to be stored",
           () -> {
-            node.replica.noteAcknowledged(position);
-            return storedBy(node).reaches(position);
+            node.replica.noteAcknowledged(point);
+            return storedBy(node).reaches(point);
           });
     }
   }
 
-  private static LogPosition storedBy(TestNode node) {
+  private static LogPoint storedBy(TestNode node) {
     try {
-      return new AcknowledgedFile(node.file("data"), Runnable::run).position();
+      return new AcknowledgedFile(node.file("data"), Runnable::run).point();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -51,7 +51,7 @@ class ReplicationTest {
     try (TestGroup group = new TestGroup(root)) {
       group.cutOff.add(group.others(group.leader()).getFirst().name);
       group.write(1, 0);
-      assertThat(group.leader().replica.onEveryVoter(group.leader().replica.position()))
+      assertThat(group.leader().replica.onEveryVoter(group.leader().replica.point()))
           .failsWithin(Duration.ofMillis(100));
 
       group.cutOff.clear();
@@ -60,7 +60,7 @@ class ReplicationTest {
           () ->
               group
                   .leader()
-                  .on(it -> it.onEveryVoter(it.position()))
+                  .on(it -> it.onEveryVoter(it.point()))
                   .thenApply(_ -> true)
                   .completeOnTimeout(false, 1, TimeUnit.SECONDS)
                   .join());

@@ -283,7 +283,7 @@ class SnapshotTest {
       group.await("the lender", () -> first.diary.lines.containsAll(group.acknowledged));
       group.write(1, 20_000);
       group.write(BEYOND_THE_MARGIN, 0);
-      long end = heir.replica.position().index();
+      long end = heir.replica.point().index();
       while (lastSnapshot(heir) < end) {
         group.write(5, 20_000);
       }
@@ -621,7 +621,7 @@ class SnapshotTest {
    * a later entry. The next one cuts the log there, and the third shows that the cut is done.
    */
   static void outrunTheLog(TestGroup group) {
-    long end = group.leader().replica.position().index();
+    long end = group.leader().replica.point().index();
     while (group.others(null).stream().anyMatch(node -> lastSnapshot(node) <= end)) {
       group.write(5, 20_000);
     }

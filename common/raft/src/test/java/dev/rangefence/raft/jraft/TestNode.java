@@ -9,7 +9,7 @@ import dev.rangefence.net.Loops;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.NettyServer;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
@@ -31,7 +31,7 @@ final class TestNode {
   static final String GROUP = "diary";
 
   /** No other test's node or connection can take one of these while its node is down. */
-  private static final PortClaim PORTS = PortClaim.any(800);
+  private static final ReservedPorts PORTS = ReservedPorts.any(800);
 
   final String name;
   final Path folder;

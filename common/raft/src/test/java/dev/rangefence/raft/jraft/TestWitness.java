@@ -1,6 +1,6 @@
 package dev.rangefence.raft.jraft;
 
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.Witnesses;
 import java.io.IOException;
@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 /** Stands for everyone who acts on a test group's answers. */
 final class TestWitness implements Witnesses {
   volatile boolean reachable = true;
-  private LogPosition acknowledged = LogPosition.START;
+  private LogPoint acknowledged = LogPoint.START;
   private long promisedTerm;
 
   @Override
@@ -20,10 +20,10 @@ final class TestWitness implements Witnesses {
       return CompletableFuture.failedFuture(new IOException("the witness is out of reach"));
     }
     return CompletableFuture.completedFuture(
-        reachable ? new Answer(acknowledged, promisedTerm) : new Answer(LogPosition.START, 0));
+        reachable ? new Answer(acknowledged, promisedTerm) : new Answer(LogPoint.START, 0));
   }
 
-  synchronized void remember(LogPosition only) {
+  synchronized void remember(LogPoint only) {
     acknowledged = only;
   }
 
@@ -38,12 +38,12 @@ final class TestWitness implements Witnesses {
 
   /** Whether what {@code leader} has just answered may be acted on. */
   synchronized boolean accepts(Replica<?, ?> leader) {
-    LogPosition position = leader.position();
-    if (position.term() < promisedTerm) {
+    LogPoint point = leader.point();
+    if (point.term() < promisedTerm) {
       leader.notePromise(promisedTerm);
       return false;
     }
-    acknowledged = acknowledged.max(position);
+    acknowledged = acknowledged.max(point);
     return true;
   }
 }

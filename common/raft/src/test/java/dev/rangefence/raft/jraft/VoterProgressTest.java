@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class VoterProgressTest {
-  private static final LogPosition ENTRY = new LogPosition(5, 100);
+  private static final LogPoint ENTRY = new LogPoint(5, 100);
 
   private final VoterProgress progress = new VoterProgress("a");
   private final CompletableFuture<Void> onEveryVoter = new CompletableFuture<>();
@@ -26,7 +26,7 @@ class VoterProgressTest {
   void anEntryThatTheFollowersCommittedWaitsForTheLeadersOwnDisk() {
     acknowledge("b");
     acknowledge("c");
-    progress.storedHere(new LogPosition(5, 99));
+    progress.storedHere(new LogPoint(5, 99));
     assertThat(onEveryVoter).isNotDone();
 
     progress.storedHere(ENTRY);
@@ -48,7 +48,7 @@ class VoterProgressTest {
 
   @Test
   void aLongerLogOfAnEarlierTermDoesNotCount() {
-    progress.storedHere(new LogPosition(4, 200));
+    progress.storedHere(new LogPoint(4, 200));
     acknowledge("b");
     acknowledge("c");
     assertThat(onEveryVoter).isNotDone();

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Bytes;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.FileCheck;
@@ -42,11 +42,10 @@ class DownloadTest {
     Path draft = shelf.newDraft();
     Files.write(draft.resolve("both"), new byte[9000]);
     Files.write(draft.resolve("outdated"), new byte[outdatedBytes]);
-    shelf.publish(new LogPosition(1, 1), 1, Bytes.EMPTY);
+    shelf.publish(new LogPoint(1, 1), 1, Bytes.EMPTY);
     Part both = shelf.latest().orElseThrow().parts().getFirst();
     Manifest newer =
-        new Manifest(
-            new LogPosition(2, 2), 2, Bytes.EMPTY, List.of(both, new Part("new", 3000, 0)));
+        new Manifest(new LogPoint(2, 2), 2, Bytes.EMPTY, List.of(both, new Part("new", 3000, 0)));
     return new Download(
         "group",
         2,

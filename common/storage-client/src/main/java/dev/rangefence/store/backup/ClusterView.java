@@ -124,7 +124,7 @@ public final class ClusterView {
 
   /**
    * The next keys that have a value, all from one group. Their values are left empty, and gateways'
-   * marks are left out.
+   * banners are left out.
    */
   public CompletableFuture<Page> keys(Cursor cursor) {
     Tablet tablet = tablets.get(cursor.interval().first());

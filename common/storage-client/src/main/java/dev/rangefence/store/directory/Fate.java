@@ -5,8 +5,8 @@ import java.util.List;
 /**
  * What placement has on record about a group, apart from its plan (G17, G18).
  *
- * <p>A fate is stored and sent as the {@link GroupMark} of the group's negated id, which
- * controllers of release 0.4.0 keep without reading it. Like any mark it only rises: by its term,
+ * <p>A fate is stored and sent as the {@link GroupPoint} of the group's negated id, which
+ * controllers of release 0.4.0 keep without reading it. Like any point it only rises: by its term,
  * and then by its kind.
  *
  * @param term for a group that has retired, the term in which it was seen to. Otherwise 0
@@ -40,12 +40,12 @@ public record Fate(int group, Kind kind, long term) {
     this(group, kind, 0);
   }
 
-  public static boolean isOne(GroupMark mark) {
-    return mark.group() < 0 && mark.index() >= 0 && mark.index() < KINDS.size();
+  public static boolean isOne(GroupPoint point) {
+    return point.group() < 0 && point.index() >= 0 && point.index() < KINDS.size();
   }
 
-  public static Fate of(GroupMark mark) {
-    return new Fate(-mark.group(), KINDS.get((int) mark.index()), mark.term());
+  public static Fate of(GroupPoint point) {
+    return new Fate(-point.group(), KINDS.get((int) point.index()), point.term());
   }
 
   /** The fate that takes this one's place. */
@@ -53,7 +53,7 @@ public record Fate(int group, Kind kind, long term) {
     return new Fate(group, later, term);
   }
 
-  public GroupMark asMark() {
-    return GroupMark.at(-group, term, KINDS.indexOf(kind));
+  public GroupPoint asPoint() {
+    return GroupPoint.at(-group, term, KINDS.indexOf(kind));
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 public record GroupEnd(int group, List<Era> eras) {
   /** The entries between two leaps of the term. */
   public record Era(long firstTerm, long lastTerm, long lastIndex) {
-    boolean has(GroupMark entry) {
+    boolean has(GroupPoint entry) {
       return firstTerm <= entry.term() && entry.term() <= lastTerm && entry.index() <= lastIndex;
     }
   }
@@ -21,17 +21,17 @@ public record GroupEnd(int group, List<Era> eras) {
    * Whether this log has leapt since the entry. It may then have gone back even if it still has
    * that entry, since the controllers commit nothing for a write.
    */
-  boolean leapsAfter(GroupMark entry) {
+  boolean leapsAfter(GroupPoint entry) {
     return entry.group() == group
         && !eras.isEmpty()
         && eras.getFirst().firstTerm() <= entry.term()
         && entry.term() < eras.getLast().firstTerm();
   }
 
-  /** Whether all that {@code mark} knows of the group had happened in this log. */
-  boolean covers(GroupMark mark) {
-    return mark.group() == group
-        && eras.stream().anyMatch(era -> mark.index() == 0 || era.has(mark))
-        && mark.promisedTerm() <= eras.getLast().lastTerm();
+  /** Whether all that {@code point} knows of the group had happened in this log. */
+  boolean covers(GroupPoint point) {
+    return point.group() == group
+        && eras.stream().anyMatch(era -> point.index() == 0 || era.has(point))
+        && point.promisedTerm() <= eras.getLast().lastTerm();
   }
 }

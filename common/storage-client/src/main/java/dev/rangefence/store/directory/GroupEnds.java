@@ -54,12 +54,12 @@ public final class GroupEnds {
   /**
    * Whether a stand-in shows that the controllers may have gone back since this entry of theirs.
    */
-  public boolean leapAfter(GroupMark entry) {
+  public boolean leapAfter(GroupPoint entry) {
     return ends.stream().anyMatch(end -> end.leapsAfter(entry));
   }
 
-  /** Whether the mark's group has ended with all that the mark knows of. */
-  public boolean cover(GroupMark mark) {
-    return ends.stream().anyMatch(end -> end.covers(mark));
+  /** Whether the point's group has ended with all that the point knows of. */
+  public boolean cover(GroupPoint point) {
+    return ends.stream().anyMatch(end -> end.covers(point));
   }
 }

@@ -55,5 +55,5 @@ public sealed interface NodeMessage {
   record GetAcknowledged(int group) implements NodeMessage {}
 
   @Tag(12)
-  record Acknowledged(GroupMark entry) implements NodeMessage {}
+  record Acknowledged(GroupPoint entry) implements NodeMessage {}
 }

@@ -137,7 +137,7 @@ public sealed interface PlacementMessage {
 
   /** Asks whether a replica of an ended group may be set aside (G18), which {@link Done} allows. */
   @Tag(46)
-  record Leftover(GroupMark acknowledged) implements PlacementMessage {}
+  record Leftover(GroupPoint acknowledged) implements PlacementMessage {}
 
   /** Says that a storage node has started on a new folder, and so is not one that was drained. */
   @Tag(47)
@@ -149,11 +149,11 @@ public sealed interface PlacementMessage {
 
   /** {@code evidence} is empty if there is no dispute. */
   @Tag(41)
-  record Disputed(List<GroupMark> evidence, String description) implements PlacementMessage {}
+  record Disputed(List<GroupPoint> evidence, String description) implements PlacementMessage {}
 
   /** An operator's word to go on despite this very evidence. */
   @Tag(42)
-  record Disown(List<GroupMark> evidence) implements PlacementMessage {}
+  record Disown(List<GroupPoint> evidence) implements PlacementMessage {}
 
   /** Asks any replica where a group's members listen. It is answered with {@link Routes}. */
   @Tag(20)
@@ -166,12 +166,13 @@ public sealed interface PlacementMessage {
    * @param pause how long to hold the reply, unless a replica asks a question meanwhile
    */
   @Tag(21)
-  record Marks(@Nullable Receipt receipt, boolean enrolled, List<GroupMark> marks, Duration pause)
+  record Points(
+      @Nullable Receipt receipt, boolean enrolled, List<GroupPoint> points, Duration pause)
       implements PlacementMessage {}
 
   /** The groups that were asked about since the witness's last receipt, with their promises. */
   @Tag(22)
-  record Promises(Receipt receipt, boolean enrolled, List<GroupMark> groups)
+  record Promises(Receipt receipt, boolean enrolled, List<GroupPoint> groups)
       implements PlacementMessage {}
 
   /** A moment by the clock of one term's leader, which {@code leader} names by a random number. */
@@ -188,12 +189,12 @@ public sealed interface PlacementMessage {
       implements PlacementMessage {}
 
   @Tag(24)
-  record Witnessed(GroupMark mark) implements PlacementMessage {}
+  record Witnessed(GroupPoint point) implements PlacementMessage {}
 
   /**
-   * A storage leader waits for this mark to be committed, and is told {@link Witnessed}. If it is a
-   * {@link Fate}, the answer has the fate that is on record.
+   * A storage leader waits for this point to be committed, and is told {@link Witnessed}. If it is
+   * a {@link Fate}, the answer has the fate that is on record.
    */
   @Tag(25)
-  record SaveMark(GroupMark mark) implements PlacementMessage {}
+  record SavePoint(GroupPoint point) implements PlacementMessage {}
 }

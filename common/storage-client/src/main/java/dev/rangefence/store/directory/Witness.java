@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * reach. An answer of the old leader may still be on its way to a witness then, so each witness
  * first promises to act on nothing more from the terms before the replica's. Accepting an answer
  * and making a promise change one value atomically: every answer is either refused, or counted in
- * the mark that is reported after the promise.
+ * the point that is reported after the promise.
  *
  * <p>A group may resume while this witness is cut off, on disks that have all gone back. Its term
  * then leaps. So the witness keeps its last write apart, and acts on nothing beyond a later leap
@@ -26,14 +26,14 @@ public final class Witness {
   private static final long LEAP = 1000;
 
   /** An entry that is on record, and the latest term whose log is known to have it. */
-  private record LastWrite(GroupMark entry, long confirmedTerm) {
+  private record LastWrite(GroupPoint entry, long confirmedTerm) {
     LastWrite merge(LastWrite other) {
       return new LastWrite(entry.merge(other.entry), Math.max(confirmedTerm, other.confirmedTerm));
     }
   }
 
   private final Map<Integer, LastWrite> lastWrites = new ConcurrentHashMap<>();
-  private final Map<Integer, GroupMark> marks = new ConcurrentSkipListMap<>();
+  private final Map<Integer, GroupPoint> points = new ConcurrentSkipListMap<>();
   private volatile boolean enrolled;
 
   /** Whether placement knows of this witness, and has told it the promises made before that. */
@@ -41,20 +41,18 @@ public final class Witness {
     return enrolled;
   }
 
-  /** Whether an answer from {@code position} may be acted on. If so, it is remembered. */
-  public boolean accept(GroupMark position) {
-    return enrolled
-        && unconfirmedIn(position.group(), position.term()) == null
-        && remember(position);
+  /** Whether an answer from {@code point} may be acted on. If so, it is remembered. */
+  public boolean accept(GroupPoint point) {
+    return enrolled && unconfirmedIn(point.group(), point.term()) == null && remember(point);
   }
 
-  /** Takes the position of a write's outcome, once that has been {@linkplain #accept accepted}. */
-  public void noteWritten(GroupMark position) {
-    lastWrites.merge(position.group(), new LastWrite(position, position.term()), LastWrite::merge);
+  /** Takes the point of a write's outcome, once that has been {@linkplain #accept accepted}. */
+  public void noteWritten(GroupPoint point) {
+    lastWrites.merge(point.group(), new LastWrite(point, point.term()), LastWrite::merge);
   }
 
   /** The write that the group has yet to confirm before it is believed in {@code term}, if any. */
-  public @Nullable GroupMark unconfirmedIn(int group, long term) {
+  public @Nullable GroupPoint unconfirmedIn(int group, long term) {
     LastWrite last = lastWrites.get(group);
     return last != null && term - last.confirmedTerm() > LEAP ? last.entry() : null;
   }
@@ -66,41 +64,40 @@ public final class Witness {
   /** Those that have claimed a term in which they have yet to confirm a write. */
   public List<Integer> groupsToRemind() {
     return lastWrites.keySet().stream()
-        .filter(group -> unconfirmedIn(group, markOf(group).promisedTerm()) != null)
+        .filter(group -> unconfirmedIn(group, pointOf(group).promisedTerm()) != null)
         .toList();
   }
 
-  /** Remembers a position unless that would break a promise, and says whether it did. */
-  public boolean remember(GroupMark position) {
-    GroupMark known = markOf(position.group());
-    if (!known.reaches(position)) {
+  /** Remembers a point unless that would break a promise, and says whether it did. */
+  public boolean remember(GroupPoint point) {
+    GroupPoint known = pointOf(point.group());
+    if (!known.reaches(point)) {
       known =
-          marks.compute(
-              position.group(),
-              (_, old) ->
-                  old == null ? position : keepsPromise(old, position) ? old.merge(position) : old);
+          points.compute(
+              point.group(),
+              (_, old) -> old == null ? point : keepsPromise(old, point) ? old.merge(point) : old);
     }
-    return keepsPromise(known, position);
+    return keepsPromise(known, point);
   }
 
   public void promise(int group, long term) {
-    marks.merge(group, GroupMark.promise(group, term), GroupMark::merge);
+    points.merge(group, GroupPoint.promise(group, term), GroupPoint::merge);
   }
 
-  public GroupMark markOf(int group) {
-    GroupMark mark = marks.get(group);
-    return mark == null ? GroupMark.none(group) : mark;
+  public GroupPoint pointOf(int group) {
+    GroupPoint point = points.get(group);
+    return point == null ? GroupPoint.none(group) : point;
   }
 
-  Collection<GroupMark> marks() {
-    return marks.values();
+  Collection<GroupPoint> points() {
+    return points.values();
   }
 
   void enrol() {
     enrolled = true;
   }
 
-  private static boolean keepsPromise(GroupMark known, GroupMark position) {
-    return position.term() >= known.promisedTerm();
+  private static boolean keepsPromise(GroupPoint known, GroupPoint point) {
+    return point.term() >= known.promisedTerm();
   }
 }

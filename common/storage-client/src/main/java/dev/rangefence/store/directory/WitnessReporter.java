@@ -1,7 +1,7 @@
 package dev.rangefence.store.directory;
 
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.store.directory.PlacementMessage.Marks;
+import dev.rangefence.store.directory.PlacementMessage.Points;
 import dev.rangefence.store.directory.PlacementMessage.Promises;
 import dev.rangefence.store.directory.PlacementMessage.Receipt;
 import java.time.Duration;
@@ -14,9 +14,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a {@link Witness} in touch with placement: reports its marks, and makes the promises that
- * come back. The next report returns the reply's receipt, with the marks of the groups that the
- * reply asked about, which shows placement that those marks were read after the promises.
+ * Keeps a {@link Witness} in touch with placement: reports its points, and makes the promises that
+ * come back. The next report returns the reply's receipt, with the points of the groups that the
+ * reply asked about, which shows placement that those points were read after the promises.
  */
 public final class WitnessReporter implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
@@ -25,14 +25,14 @@ public final class WitnessReporter implements AutoCloseable {
   /** By then placement has dropped the witness. */
   private static final Duration SILENCE = Duration.ofSeconds(6);
 
-  private static final int MAX_UNASKED_MARKS = 64;
+  private static final int MAX_UNASKED_POINTS = 64;
 
   private final Witness witness;
   private final PlacementCaller placement;
   private final Loop loop;
   private final Duration pause;
-  private final Map<Integer, GroupMark> reported = new HashMap<>();
-  private List<GroupMark> asked = List.of();
+  private final Map<Integer, GroupPoint> reported = new HashMap<>();
+  private List<GroupPoint> asked = List.of();
   private @Nullable Receipt receipt;
   private volatile long answeredNanos;
   private volatile boolean closed;
@@ -74,17 +74,17 @@ public final class WitnessReporter implements AutoCloseable {
   }
 
   private void report() {
-    List<GroupMark> marks = new ArrayList<>();
-    asked.forEach(question -> marks.add(witness.markOf(question.group())));
-    marks.addAll(someNews());
+    List<GroupPoint> points = new ArrayList<>();
+    asked.forEach(question -> points.add(witness.pointOf(question.group())));
+    points.addAll(someNews());
     placement
-        .call(new Marks(receipt, witness.isEnrolled(), marks, pause), TIMEOUT)
+        .call(new Points(receipt, witness.isEnrolled(), points, pause), TIMEOUT)
         .whenComplete((reply, _) -> {
           if (closed) {
             return;
           }
           if (reply instanceof Promises promises) {
-            marks.forEach(mark -> reported.put(mark.group(), mark));
+            points.forEach(point -> reported.put(point.group(), point));
             keep(promises);
           } else {
             loop.schedule(RETRY_PAUSE, this::report);
@@ -107,13 +107,13 @@ public final class WitnessReporter implements AutoCloseable {
   }
 
   /** In a large cluster each witness reports a random few, and together they cover every group. */
-  private List<GroupMark> someNews() {
-    List<GroupMark> all = new ArrayList<>(witness.marks());
-    all.removeIf(mark -> mark.equals(reported.get(mark.group())));
-    if (all.size() <= MAX_UNASKED_MARKS) {
+  private List<GroupPoint> someNews() {
+    List<GroupPoint> all = new ArrayList<>(witness.points());
+    all.removeIf(point -> point.equals(reported.get(point.group())));
+    if (all.size() <= MAX_UNASKED_POINTS) {
       return all;
     }
     Collections.shuffle(all, loop.random());
-    return all.subList(0, MAX_UNASKED_MARKS);
+    return all.subList(0, MAX_UNASKED_POINTS);
   }
 }

@@ -6,7 +6,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Found;
 import dev.rangefence.store.replicated.StorageMessage.FoundEach;
@@ -300,9 +300,9 @@ final class GroupChannel implements LeaderSearch.Listener {
   private void hear(Attempt attempt, @Nullable StorageMessage reply, @Nullable Throwable failure) {
     PendingRequest pending = attempt.pending();
     LeaderPath from = attempt.to();
-    if (reply instanceof FromLeader(GroupMark position, Reply answer) && witness.accept(position)) {
+    if (reply instanceof FromLeader(GroupPoint point, Reply answer) && witness.accept(point)) {
       if (answer instanceof StorageMessage.Written) {
-        witness.noteWritten(position);
+        witness.noteWritten(point);
       }
       search.confirm(from);
       answeredNanos = loop.clock().nanos();

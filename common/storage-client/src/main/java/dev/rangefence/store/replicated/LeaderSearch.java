@@ -2,7 +2,7 @@ package dev.rangefence.store.replicated;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Clock;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Standing;
 import dev.rangefence.store.replicated.StorageMessage.ToGroup;
@@ -114,7 +114,7 @@ final class LeaderSearch {
   }
 
   private long promisedTerm() {
-    return witness.markOf(group).promisedTerm();
+    return witness.pointOf(group).promisedTerm();
   }
 
   private boolean isSilent() {
@@ -146,7 +146,7 @@ final class LeaderSearch {
     if (standing.term() >= term && !standing.members().isEmpty()) {
       reported = standing.members();
     }
-    GroupMark write = witness.unconfirmedIn(group, standing.term());
+    GroupPoint write = witness.unconfirmedIn(group, standing.term());
     if (write != null) {
       remind(path, standing, write);
     }
@@ -167,7 +167,7 @@ final class LeaderSearch {
     }
   }
 
-  private void remind(LeaderPath path, Standing standing, GroupMark write) {
+  private void remind(LeaderPath path, Standing standing, GroupPoint write) {
     if (reminding.add(path)) {
       caller
           .remind(path.member(), new Reminder(write, standing.term()))

@@ -2,7 +2,7 @@ package dev.rangefence.store.replicated;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.replicated.StorageMessage.Confirmed;
 import dev.rangefence.store.replicated.StorageMessage.Remind;
 import dev.rangefence.store.replicated.StorageMessage.ToGroup;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param term one that the log must have reached too
  */
-public record Reminder(GroupMark entry, long term) {
+public record Reminder(GroupPoint entry, long term) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** Never fails. */

@@ -23,7 +23,7 @@ import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.TabletRoute;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -49,24 +49,25 @@ public sealed interface StorageMessage {
   record Relay(ToGroup request) implements StorageMessage {}
 
   /**
-   * A leader's reply, and the position in its log that the reply rests on (G11). That of {@link
+   * A leader's reply, and the point in its log that the reply rests on (G11). That of {@link
    * Written} is on record.
    */
   @Tag(31)
-  record FromLeader(GroupMark position, Reply reply) implements StorageMessage {
+  record FromLeader(GroupPoint point, Reply reply) implements StorageMessage {
     private static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
     /** By hand, for speed. The format is the derived one. */
     static final Codec<FromLeader> CODEC = Codec.of(FromLeader::writeTo, FromLeader::readFrom);
 
     private void writeTo(ByteBuf out) {
-      out.writeInt(position.group()).writeLong(position.term()).writeLong(position.index());
-      REPLY.write(reply, out.writeLong(position.promisedTerm()));
+      out.writeInt(point.group()).writeLong(point.term()).writeLong(point.index());
+      REPLY.write(reply, out.writeLong(point.promisedTerm()));
     }
 
     private static FromLeader readFrom(ByteBuf in) {
       return new FromLeader(
-          new GroupMark(in.readInt(), in.readLong(), in.readLong(), in.readLong()), REPLY.read(in));
+          new GroupPoint(in.readInt(), in.readLong(), in.readLong(), in.readLong()),
+          REPLY.read(in));
     }
   }
 

@@ -10,7 +10,7 @@ import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Confirmed;
@@ -139,7 +139,7 @@ final class GroupChannelTest implements GroupChannel.Listener {
   /** Yields what the leader is asked, but for who leads. */
   private List<Request> readBeyondALeap(Supplier<Reply> toReminders) {
     List<Request> asked = new ArrayList<>();
-    witness.noteWritten(GroupMark.at(1, 1, 7));
+    witness.noteWritten(GroupPoint.at(1, 1, 7));
     standing = new Standing(true, 1L << 30, List.of());
     node.answer(
         StorageMessage.PROTOCOL,

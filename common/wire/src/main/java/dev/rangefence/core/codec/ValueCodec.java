@@ -18,7 +18,7 @@ public final class ValueCodec {
   /** For a format that has its own way to write the header. */
   public static void write(Payload value, ByteBuf out, ObjIntConsumer<ByteBuf> writeHeader) {
     int header = Compression.header(value);
-    if (!Compression.isMarked(header)) {
+    if (!Compression.isFlagged(header)) {
       writeHeader.accept(out, value.length());
       Raw.write(value, out);
     } else if (value instanceof Payload.OffHeap offHeap) {

@@ -21,7 +21,7 @@ public final class Compression {
   /** A value up to this size shrinks by about half at best, and costs less than its message. */
   public static final int MAX_PLAIN_BYTES = 1024;
 
-  private static final int MARK = 1 << 30;
+  private static final int FLAG = 1 << 30;
 
   /** A value is worth expanding at each read only if it shrinks by one part in so many. */
   private static final int PARTS_PER_SAVED = 4;
@@ -82,7 +82,7 @@ public final class Compression {
   }
 
   public static boolean isCompressed(Payload value) {
-    return isMarked(header(value));
+    return isFlagged(header(value));
   }
 
   /** The value as it is held. It means nothing without its {@link #header}. */
@@ -93,18 +93,18 @@ public final class Compression {
   public static int header(Payload value) {
     if (value instanceof Bytes bytes) {
       int held = stored(bytes).length;
-      return held == bytes.length() ? held : held | MARK;
+      return held == bytes.length() ? held : held | FLAG;
     }
     return value instanceof Payload.OffHeap offHeap ? offHeap.header() : value.length();
   }
 
-  public static boolean isMarked(int header) {
-    return header >= MARK;
+  public static boolean isFlagged(int header) {
+    return header >= FLAG;
   }
 
   /** The length of what is {@link #stored} under {@code header}. */
   public static int storedLength(int header) {
-    return header & ~MARK;
+    return header & ~FLAG;
   }
 
   /**
@@ -113,7 +113,7 @@ public final class Compression {
    * @throws MalformedException if it would expand past the limit
    */
   public static Bytes restore(int header, byte[] stored) {
-    if (!isMarked(header)) {
+    if (!isFlagged(header)) {
       return Bytes.wrap(stored);
     }
     writtenLength(header, Unpooled.wrappedBuffer(stored), 0);
@@ -126,7 +126,7 @@ public final class Compression {
    * @throws MalformedException if it would expand past the limit
    */
   public static int writtenLength(int header, ByteBuf stored, int offset) {
-    if (!isMarked(header)) {
+    if (!isFlagged(header)) {
       return header;
     }
     int formLength = storedLength(header);

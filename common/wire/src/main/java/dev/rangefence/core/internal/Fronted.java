@@ -17,7 +17,7 @@ public final class Fronted {
   public static final int MAX_KEY_BYTES = 512;
 
   /** An ordinary stored key. It exists before any fronted row is served (F11). */
-  public static final Key MARK = Key.of("rangefence-fronts-sql-5f0c1b7e");
+  public static final Key RESERVATION = Key.of("rangefence-fronts-sql-5f0c1b7e");
 
   public static final Bytes NO_ROWS = Bytes.utf8("[]");
 

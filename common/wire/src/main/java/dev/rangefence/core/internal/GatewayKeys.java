@@ -8,7 +8,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 
 /**
- * The keys of a loader's marks, and of those that earlier gateways left. They are no part of the
+ * The keys of a loader's banners, and of those that earlier gateways left. They are no part of the
  * users' data.
  */
 public final class GatewayKeys {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * tokens are left out, so splits, merges and fresh tokens cost clients nothing.
  */
 public final class RangeMap {
-  /** Cuts the positions into 1,024 slices, each with one backup. */
-  private static final long BACKUP_SLICE_MASK = -1L << (Long.SIZE - 10);
+  /** Cuts the positions into 1,024 slices, each with one deputy. */
+  private static final long DEPUTY_SLICE_MASK = -1L << (Long.SIZE - 10);
 
   /** Epoch 0: no servers, no owners. */
   public static final RangeMap EMPTY =
@@ -59,16 +59,16 @@ public final class RangeMap {
    * The one server that reads {@code position} from storage while its owner is silent (C2), or null
    * if there is no other server. It is chosen by rendezvous hashing, so that it seldom changes when
    * servers come and go. That takes time in proportion to the number of servers. Neighbouring
-   * positions share a backup, so that a dead server's range can go to the one that has its entries.
+   * positions share a deputy, so that a dead server's range can go to the one that has its entries.
    * It is in another zone than the owner, if any server is.
    */
-  public @Nullable CacheServer backupAt(long position) {
+  public @Nullable CacheServer deputyAt(long position) {
     CacheServer owner = ownerAt(position);
     CacheServer best = null;
     long bestScore = Long.MIN_VALUE;
     for (CacheServer server : roster.servers) {
       long draw =
-          new SplittableRandom((position & BACKUP_SLICE_MASK) ^ server.name().hashCode())
+          new SplittableRandom((position & DEPUTY_SLICE_MASK) ^ server.name().hashCode())
               .nextLong();
       boolean besideOwner = owner != null && owner.zone().equals(server.zone());
       long score = besideOwner ? draw | Long.MIN_VALUE : draw & Long.MAX_VALUE;

@@ -47,14 +47,14 @@ class RangeMapTest {
   }
 
   @Test
-  void backupsAreSpreadOverTheOthersAndStayPutWhenAnotherServerLeaves() {
+  void deputiesAreSpreadOverTheOthersAndStayPutWhenAnotherServerLeaves() {
     RangeMap smaller = map.apply(new MapUpdate(10, 11, List.of(), List.of(), List.of(5L)));
     Map<Long, Integer> counts = new TreeMap<>();
     for (long position : new SplittableRandom(1).longs(4000).toArray()) {
-      CacheServer backup = map.backupAt(position);
-      counts.merge(backup.id(), 1, Integer::sum);
-      if (backup.id() != 5) {
-        assertThat(smaller.backupAt(position)).isEqualTo(backup);
+      CacheServer deputy = map.deputyAt(position);
+      counts.merge(deputy.id(), 1, Integer::sum);
+      if (deputy.id() != 5) {
+        assertThat(smaller.deputyAt(position)).isEqualTo(deputy);
       }
     }
     assertThat(counts).containsOnlyKeys(2L, 3L, 4L, 5L);
@@ -62,7 +62,7 @@ class RangeMapTest {
   }
 
   @Test
-  void aBackupIsInAnotherZoneIfAnyServerIs() {
+  void aDeputyIsInAnotherZoneIfAnyServerIs() {
     List<CacheServer> zoned =
         LongStream.rangeClosed(1, 4)
             .mapToObj(id -> new CacheServer(id, "c" + id, Address.loopback(1), id < 3 ? "a" : "b"))
@@ -72,8 +72,8 @@ class RangeMapTest {
             new MapUpdate(0, 1, zoned, List.of(new MapUpdate.Span(Interval.ALL, 1)), List.of()));
     RangeMap one = both.apply(new MapUpdate(1, 2, List.of(), List.of(), List.of(3L, 4L)));
 
-    assertThat(new SplittableRandom(1).longs(100).mapToObj(at -> both.backupAt(at).id()).distinct())
+    assertThat(new SplittableRandom(1).longs(100).mapToObj(at -> both.deputyAt(at).id()).distinct())
         .containsExactlyInAnyOrder(3L, 4L);
-    assertThat(one.backupAt(0).id()).isEqualTo(2);
+    assertThat(one.deputyAt(0).id()).isEqualTo(2);
   }
 }

@@ -7,10 +7,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * What the clients of one process may take of its heap for copies, unless they are given a limit.
  * See journal/room-for-copies.md. Any thread.
  *
- * <p>They share a <em>budget</em>. It starts at 64 MiB, and follows their claims up to a quarter of
- * the heap while half of the heap is free. A client with less than an equal part may overdraw it by
- * a fifth, and those with more then make up for that. They give all back if the application comes
- * to need it.
+ * <p>They share a <em>budget</em>. It starts at 64 MiB, and follows their bookings up to a quarter
+ * of the heap while half of the heap is free. A client with less than an equal part may overdraw it
+ * by a fifth, and those with more then make up for that. They give all back if the application
+ * comes to need it.
  */
 public final class HeapShare {
   /** A client may fill so much with any keys. */
@@ -34,10 +34,10 @@ public final class HeapShare {
   private final long heapBytes;
   private final long firstBytes;
   private final SlabPool slabs;
-  private final AtomicLong claimedBytes = new AtomicLong();
-  private final AtomicInteger claimants = new AtomicInteger();
+  private final AtomicLong bookedBytes = new AtomicLong();
+  private final AtomicInteger bookers = new AtomicInteger();
 
-  /** A lost update only has the next claim look at the heap again. */
+  /** A lost update only has the next booking look at the heap again. */
   private volatile long budgetBytes;
 
   /** With no synchronisation: a lost update only moves the verdict by a collection. */
@@ -70,20 +70,20 @@ public final class HeapShare {
     return heapBytes / SHARE_OF_HEAP;
   }
 
-  /** Before a client's first claim. */
+  /** Before a client's first booking. */
   void join() {
-    claimants.incrementAndGet();
+    bookers.incrementAndGet();
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate")
   void leave(long ownBytes) {
-    claimants.decrementAndGet();
-    budgetBytes = Math.max(firstBytes, Math.min(budgetBytes, claimedBytes.addAndGet(-ownBytes)));
+    bookers.decrementAndGet();
+    budgetBytes = Math.max(firstBytes, Math.min(budgetBytes, bookedBytes.addAndGet(-ownBytes)));
   }
 
-  /** Says whether a client that has claimed {@code ownBytes} gets {@code moreBytes} too. */
-  boolean tryClaim(long ownBytes, long moreBytes) {
-    long total = claimedBytes.addAndGet(moreBytes);
+  /** Says whether a client that has booked {@code ownBytes} gets {@code moreBytes} too. */
+  boolean tryBook(long ownBytes, long moreBytes) {
+    long total = bookedBytes.addAndGet(moreBytes);
     long budget = budgetBytes;
     if (total <= budget) {
       return true;
@@ -98,17 +98,17 @@ public final class HeapShare {
   }
 
   void release(long bytes) {
-    claimedBytes.addAndGet(-bytes);
+    bookedBytes.addAndGet(-bytes);
   }
 
-  /** How much a client that has claimed {@code ownBytes} should now leave to the others. */
+  /** How much a client that has booked {@code ownBytes} should now leave to the others. */
   long bytesToReturn(long ownBytes) {
-    long overdraft = Math.min(MAX_RETURNED_BYTES, claimedBytes.get() - budgetBytes);
+    long overdraft = Math.min(MAX_RETURNED_BYTES, bookedBytes.get() - budgetBytes);
     return overdraft <= 0 ? 0 : Math.max(0, Math.min(overdraft, ownBytes - equalPart()));
   }
 
   private long equalPart() {
-    return budgetBytes / Math.max(1, claimants.get());
+    return budgetBytes / Math.max(1, bookers.get());
   }
 
   /** The JVM would take the slabs back too, but only after collecting in vain for a long time. */

@@ -20,7 +20,7 @@ import java.util.Arrays;
  */
 public final class PageNames {
   /** No text begins with it, so telling a key from a name seldom takes a hash. */
-  private static final byte MARK = (byte) 0xff;
+  private static final byte FLAG = (byte) 0xff;
 
   // After these comes the key that the page follows, or else the prefix.
   private static final int SALT = 1;
@@ -37,7 +37,7 @@ public final class PageNames {
     Key start = after == null ? prefix : after;
     byte[] name =
         ByteBuffer.allocate(HEAD_BYTES + start.length())
-            .put(0, MARK)
+            .put(0, FLAG)
             .put(IS_LATER, (byte) (after == null ? 0 : 1))
             .putShort(LIMIT, (short) page.limit())
             .putShort(PREFIX_LENGTH, (short) prefix.length())
@@ -51,7 +51,7 @@ public final class PageNames {
 
   public static boolean isPage(Key key) {
     byte[] name = Raw.array(key);
-    return name.length > HEAD_BYTES && name[0] == MARK && hashOf(name) != key.hashCode();
+    return name.length > HEAD_BYTES && name[0] == FLAG && hashOf(name) != key.hashCode();
   }
 
   /**

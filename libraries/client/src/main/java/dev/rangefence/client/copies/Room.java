@@ -3,8 +3,8 @@ package dev.rangefence.client.copies;
 import java.util.OptionalLong;
 
 /**
- * The memory that one table may take: a fixed limit, or its claim on the {@link HeapShare}. On the
- * loop.
+ * The memory that one table may take: a fixed limit, or its booking on the {@link HeapShare}. On
+ * the loop.
  */
 public final class Room {
   private static final int ANSWERS_PER_LOOK_AT_HEAP = 64;
@@ -49,7 +49,7 @@ public final class Room {
     boolean grown =
         grows
             && (recurring || bytes + moreBytes <= HeapShare.FIRST_BYTES)
-            && share.tryClaim(bytes, moreBytes);
+            && share.tryBook(bytes, moreBytes);
     bytes += grown ? moreBytes : 0;
     return grown;
   }

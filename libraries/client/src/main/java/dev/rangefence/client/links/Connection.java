@@ -74,7 +74,7 @@ public final class Connection implements Receiver<CacheMessage> {
   private State state = State.CONNECTING;
   private @Nullable Failure problem;
   private @Nullable KeysCall gatheringAsOwner;
-  private @Nullable KeysCall gatheringAsBackup;
+  private @Nullable KeysCall gatheringAsDeputy;
   private long lastCall;
   private int ticks;
   private boolean ticking;
@@ -170,14 +170,14 @@ public final class Connection implements Receiver<CacheMessage> {
     return window;
   }
 
-  /** The read that keys for this server may still join, as their owner or as their backup. */
-  public @Nullable KeysCall gathering(boolean backup) {
-    return backup ? gatheringAsBackup : gatheringAsOwner;
+  /** The read that keys for this server may still join, as their owner or as their deputy. */
+  public @Nullable KeysCall gathering(boolean deputy) {
+    return deputy ? gatheringAsDeputy : gatheringAsOwner;
   }
 
-  public void gather(boolean backup, @Nullable KeysCall read) {
-    if (backup) {
-      gatheringAsBackup = read;
+  public void gather(boolean deputy, @Nullable KeysCall read) {
+    if (deputy) {
+      gatheringAsDeputy = read;
     } else {
       gatheringAsOwner = read;
     }
@@ -534,7 +534,8 @@ public final class Connection implements Receiver<CacheMessage> {
   }
 
   /**
-   * Small reads must not wait for the verdict. Their backups are asked too, but for no large value.
+   * Small reads must not wait for the verdict. Their deputies are asked too, but for no large
+   * value.
    */
   private void tellOfMuteness() {
     List<Call> open = new ArrayList<>(sent.values());

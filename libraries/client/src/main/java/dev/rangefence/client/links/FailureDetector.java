@@ -101,7 +101,7 @@ final class FailureDetector {
     return SILENT_TICKS + Math.max(2 * window.fastestReplyNanos(), slowness) / Ticker.TICK_NANOS;
   }
 
-  /** Taking this for silence would have the backups fetch the large value from storage as well. */
+  /** Taking this for silence would have the deputies fetch the large value from storage as well. */
   boolean mayBeTransferring() {
     long bytes = sent.stream().mapToLong(Call::largeBytes).sum();
     return quietTicks

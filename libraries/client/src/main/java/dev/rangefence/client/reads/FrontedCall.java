@@ -77,7 +77,7 @@ final class FrontedCall extends Call {
       return proven;
     }
     Connection owner = router.owner(key);
-    return owner != null && owner.problem() == null ? owner : router.backup(key);
+    return owner != null && owner.problem() == null ? owner : router.deputy(key);
   }
 
   private void start() {

@@ -61,7 +61,7 @@ public final class KeysCall extends Call {
   private final Scratch scratch;
   private final Copy copy;
   private final Connection connection;
-  private final boolean backup;
+  private final boolean deputy;
   private final long mapEpoch;
   private final ArrayList<Want> wants;
   private final AskBatch asks;
@@ -90,14 +90,14 @@ public final class KeysCall extends Call {
   /** False once other attempts have taken over. It may still answer, but retries nothing. */
   private boolean responsible = true;
 
-  KeysCall(Reads reads, Connection connection, boolean backup, long mapEpoch) {
+  KeysCall(Reads reads, Connection connection, boolean deputy, long mapEpoch) {
     this.reads = reads;
     this.copies = reads.copies();
     this.counters = reads.counters();
     this.scratch = reads.scratch();
     this.copy = scratch.copy;
     this.connection = connection;
-    this.backup = backup;
+    this.deputy = deputy;
     this.mapEpoch = mapEpoch;
     this.wants = new ArrayList<>(scratch.expectedKeys);
     this.asks = new AskBatch(scratch.expectedKeys);
@@ -148,20 +148,20 @@ public final class KeysCall extends Call {
     int place = toConfirm == 0 ? copies.find(key) : CopySlots.NONE;
     boolean offers = copies.toRevalidate(key, place, connection.number(), copy);
     Payload held = offers ? copy.offer() : null;
-    if (!backup && toConfirm == 0 && copies.keepsCopies()) {
+    if (!deputy && toConfirm == 0 && copies.keepsCopies()) {
       scratch.fetches.asked(key.hashCode(), seat, wants.size());
     }
     // In this order, a failed allocation cannot leave the two lists out of step.
     Want want = new Want(query, slot, refusals, held, key.hashCode(), place >= 0);
     wants.ensureCapacity(wants.size() + 1);
-    asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
+    asks.add(key, offers ? copy.version : toConfirm, !deputy && copies.wantsLease(key, place));
     wants.add(want);
     if (query.hasPermit()) {
       asks.markRetried();
     }
   }
 
-  /** Has the backup answer it even beyond its budget for second reads. */
+  /** Has the deputy answer it even beyond its budget for second reads. */
   void insistOnLastKey() {
     asks.markRetried();
   }
@@ -171,7 +171,7 @@ public final class KeysCall extends Call {
    * the more they share, so a hot key costs less as the load rises.
    */
   private boolean mayShare(int index, Key key) {
-    return !backup
+    return !deputy
         && index >= 0
         && index < wants.size()
         && wants.get(index).keyHash() == key.hashCode()
@@ -250,8 +250,8 @@ public final class KeysCall extends Call {
   }
 
   private void stopGrowing() {
-    if (equals(connection.gathering(backup))) {
-      connection.gather(backup, null);
+    if (equals(connection.gathering(deputy))) {
+      connection.gather(deputy, null);
     }
   }
 
@@ -261,21 +261,21 @@ public final class KeysCall extends Call {
     lastQuery = null;
     stopGrowing();
     scratch.expectedKeys = Math.max(wants.size(), scratch.expectedKeys - scratch.expectedKeys / 4);
-    reads.secondReads().askedOwner(backup ? 0 : wants.size());
+    reads.secondReads().askedOwner(deputy ? 0 : wants.size());
     copies.leaseAccount().countRequest(wants.size());
     source = new Source(connection.number(), reads.router().opened());
-    // A backup that stands in would have to read a declined value from storage again.
-    boolean smallOnly = backup ? !responsible : largeLength == 0;
+    // A deputy that stands in would have to read a declined value from storage again.
+    boolean smallOnly = deputy ? !responsible : largeLength == 0;
     long leftMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - reads.clock().nanos()) + 1;
     Request.Read read =
         new Request.Read(
             mapEpoch,
-            backup,
+            deputy,
             smallOnly,
-            !backup && copies.takesLeases(),
+            !deputy && copies.takesLeases(),
             asks,
             (int) Math.min(Request.Read.NO_TIMEOUT, leftMillis),
-            hasSnapshots && !backup ? scratch.warranty.nanos(sentNanos) : 0);
+            hasSnapshots && !deputy ? scratch.warranty.nanos(sentNanos) : 0);
     return hasPages ? reads.pageAsks().toRequest(read, wantsPageAges) : read;
   }
 
@@ -385,7 +385,7 @@ public final class KeysCall extends Call {
         answerFollower(each, asks.key(index));
       } else if (each.needed()) {
         count(each, unchanged);
-        if (backup && !responsible) {
+        if (deputy && !responsible) {
           reads.secondReads().onWin();
         }
         if (group == Spans.ALONE) {
@@ -458,13 +458,13 @@ public final class KeysCall extends Call {
   private void count(Want want, boolean revalidated) {
     if (!want.query().set().isAnswered(want.slot())) {
       (revalidated ? counters.revalidated : counters.sentWhole).add(1);
-      counters.throughBackup.add(backup ? 1 : 0);
+      counters.throughBackup.add(deputy ? 1 : 0);
     }
   }
 
-  /** An owner that was taken for silent has the value at hand, where its backup may take long. */
+  /** An owner that was taken for silent has the value at hand, where its deputy may take long. */
   private void awaitTurn(Want want, int length) {
-    if ((responsible || !backup) && want.needed()) {
+    if ((responsible || !deputy) && want.needed()) {
       want.query().announce(want.slot(), length);
       reads.awaitLarge(connection, want, length);
     }
@@ -474,14 +474,14 @@ public final class KeysCall extends Call {
     if (want.follows() && why != Refusal.OVERLOADED) {
       routeAgain(want); // The cause may have passed before it began.
     } else if (responsible && want.needed()) {
-      reads.declined(want, connection, backup, mapEpoch, why, cause);
+      reads.declined(want, connection, deputy, mapEpoch, why, cause);
     }
   }
 
   @Override
   public void onSlow() {
     forEachWant(want -> {
-      if (!backup && largeLength == 0 && want.needed()) {
+      if (!deputy && largeLength == 0 && want.needed()) {
         reads.askSecond(connection, want.query(), want.slot());
       }
     });
@@ -521,8 +521,8 @@ public final class KeysCall extends Call {
   private void resign() {
     scratch.fetches.leave(seat, this);
     stopGrowing();
-    if (responsible && backup) {
-      reads.leftBackup(wants.size());
+    if (responsible && deputy) {
+      reads.leftDeputy(wants.size());
     }
     boolean heldAPlace = responsible && largeLength > 0;
     responsible = false;

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Asks owners to pause the writes that keep spoiling one read, and tells them when that read has
- * ended (S5). An owner that is silent is asked through the key's backup. A pause that is lost, or
+ * ended (S5). An owner that is silent is asked through the key's deputy. A pause that is lost, or
  * sent to the wrong server, costs the read another round.
  */
 public final class PauseRequests {
@@ -62,7 +62,7 @@ public final class PauseRequests {
       read.whenComplete((result, failure) -> reads.loop().execute(this::resume));
     }
     Map<Connection, Set<Long>> byOwner = new LinkedHashMap<>();
-    Map<Connection, Set<Long>> byBackup = new LinkedHashMap<>();
+    Map<Connection, Set<Long>> byDeputy = new LinkedHashMap<>();
     boolean slow = reads.clock().nanos() - startNanos > SLOW_NANOS;
     for (int slot = 0; slot < set.size(); slot++) {
       if (!slow && !set.mayChange(slot)) {
@@ -71,15 +71,15 @@ public final class PauseRequests {
       Key key = set.key(slot);
       Connection owner = reads.router().owner(key);
       boolean direct = owner == null || owner.problem() == null;
-      Connection server = direct ? owner : reads.router().backup(key);
+      Connection server = direct ? owner : reads.router().deputy(key);
       if (server != null) {
-        (direct ? byOwner : byBackup)
+        (direct ? byOwner : byDeputy)
             .computeIfAbsent(server, same -> new LinkedHashSet<>())
             .add(key.position());
       }
     }
     byOwner.forEach((owner, positions) -> request(owner, positions, false));
-    byBackup.forEach((backup, positions) -> request(backup, positions, true));
+    byDeputy.forEach((deputy, positions) -> request(deputy, positions, true));
   }
 
   private void request(Connection server, Set<Long> positions, boolean relay) {

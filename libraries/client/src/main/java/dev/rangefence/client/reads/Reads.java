@@ -26,16 +26,16 @@ import org.jspecify.annotations.Nullable;
  * whichever queries they belong to: at the end of the loop's turn, or later if the server is
  * behind.
  *
- * <p>A key goes to its owner, or to its backup while the owner is silent (C2), or to both while it
+ * <p>A key goes to its owner, or to its deputy while the owner is silent (C2), or to both while it
  * is slow. Any answer is fresh, because its request left after the query began. So a key may be
  * asked for twice, and the first answer wins. For the same reason a key never joins a request that
  * has already left. It may {@linkplain KeysCall#tryFollow follow} one.
  */
 public final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
-  private static final int MAX_KEYS_AT_BACKUPS = 2048;
+  private static final int MAX_KEYS_AT_DEPUTIES = 2048;
 
-  private static final Failure BACKUPS_FULL =
+  private static final Failure DEPUTIES_FULL =
       new Failure(Reason.OVERLOADED, "its owner is out, and too many reads wait for backups");
 
   private final Loop loop;
@@ -61,7 +61,7 @@ public final class Reads {
   /** The server of the latest fleeting answer, which it had from the fronted database. */
   @Nullable Connection lastToReadSql;
 
-  private int keysAtBackups;
+  private int keysAtDeputies;
   private long lastNumber;
   private final AtomicInteger clusterNumber = new AtomicInteger();
 
@@ -154,15 +154,15 @@ public final class Reads {
       }
       return;
     }
-    Connection backup = router.backup(key);
-    if (backup == null) {
+    Connection deputy = router.deputy(key);
+    if (deputy == null) {
       stranded.add(query, slot, owner, () -> reroute(query, slot, refusals));
-    } else if (keysAtBackups >= MAX_KEYS_AT_BACKUPS) {
-      holdBack(query, slot, refusals, BACKUPS_FULL);
+    } else if (keysAtDeputies >= MAX_KEYS_AT_DEPUTIES) {
+      holdBack(query, slot, refusals, DEPUTIES_FULL);
     } else {
-      ask(backup, true, query, slot, refusals);
+      ask(deputy, true, query, slot, refusals);
       if (owner != null && owner.problem() != null) {
-        router.complainOf(owner, key, backup);
+        router.complainOf(owner, key, deputy);
       }
     }
   }
@@ -174,7 +174,7 @@ public final class Reads {
       if (query.needs(slot)) {
         Key key = query.set().key(slot);
         Connection owner = router.owner(key);
-        Connection server = owner != null && owner.problem() == null ? owner : router.backup(key);
+        Connection server = owner != null && owner.problem() == null ? owner : router.deputy(key);
         if (server != null) {
           servers.add(server);
         }
@@ -187,14 +187,14 @@ public final class Reads {
     admission.retry(query, overload, refusals, () -> route(query, slot, refusals + 1, false));
   }
 
-  private void ask(Connection server, boolean backup, Query<?> query, int slot, int refusals) {
+  private void ask(Connection server, boolean deputy, Query<?> query, int slot, int refusals) {
     Key key = query.set().key(slot);
     KeysCall ahead = scratch.fetches.callOf(key.hashCode());
-    if (!backup && ahead != null && ahead.tryFollow(server, query, slot, refusals)) {
+    if (!deputy && ahead != null && ahead.tryFollow(server, query, slot, refusals)) {
       return;
     }
-    keysAtBackups += backup ? 1 : 0;
-    KeysCall call = call(server, backup);
+    keysAtDeputies += deputy ? 1 : 0;
+    KeysCall call = call(server, deputy);
     call.add(query, slot, key, refusals);
     if (server.window().addKey()) {
       admission.filled(server);
@@ -225,7 +225,7 @@ public final class Reads {
 
   /** Makes the next attempt after a refusal, unless none can help. */
   void declined(
-      Want want, Connection server, boolean backup, long mapEpoch, Refusal why, String cause) {
+      Want want, Connection server, boolean deputy, long mapEpoch, Refusal why, String cause) {
     Failure failure = Failure.of(server.address(), why).causedBy(cause);
     Query<?> query = want.query();
     query.obstacle = failure;
@@ -237,7 +237,7 @@ public final class Reads {
       case OVERLOADED -> holdBack(query, want.slot(), want.refusals(), failure);
       case UNAVAILABLE -> {
         // An owner that is cut off from storage still answers, so it is never found silent.
-        // If its range has moved by the next attempt, it may itself be the backup.
+        // If its range has moved by the next attempt, it may itself be the deputy.
         Key key = query.set().key(want.slot());
         retries.backOff(
             want.refusals(),
@@ -246,16 +246,16 @@ public final class Reads {
                     query,
                     want.slot(),
                     want.refusals() + 1,
-                    !backup && server.equals(router.owner(key))));
+                    !deputy && server.equals(router.owner(key))));
       }
       case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE, DAMAGED ->
           query.fail(failure);
     }
   }
 
-  /** These keys no longer count against the bound on what backups are asked. */
-  void leftBackup(int keys) {
-    keysAtBackups -= keys;
+  /** These keys no longer count against the bound on what deputies are asked. */
+  void leftDeputy(int keys) {
+    keysAtDeputies -= keys;
   }
 
   /** Puts a key whose value was declined as large in line for its turn on the link. */
@@ -301,12 +301,12 @@ public final class Reads {
     }
   }
 
-  private KeysCall call(Connection connection, boolean backup) {
-    KeysCall call = connection.gathering(backup);
+  private KeysCall call(Connection connection, boolean deputy) {
+    KeysCall call = connection.gathering(deputy);
     // Keys join across a change of the map, or many moves would fill the window with tiny requests.
     if (call == null || call.full()) {
-      call = new KeysCall(this, connection, backup, router.epoch());
-      connection.gather(backup, sendSoon(call));
+      call = new KeysCall(this, connection, deputy, router.epoch());
+      connection.gather(deputy, sendSoon(call));
     } else if (!unsent.isEmpty()) {
       flushSoon(); // In case there was no memory for that before.
     }

@@ -6,12 +6,12 @@ import dev.rangefence.core.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which keys that wait at a slow owner are asked of their backups too (C2).
+ * Decides which keys that wait at a slow owner are asked of their deputies too (C2).
  *
- * <p>A backup's answer costs storage a read, and an owner may seem slow because all are overloaded,
- * or this client is. So a backup is asked only if it has been much quicker than this wait, and only
+ * <p>A deputy's answer costs storage a read, and an owner may seem slow because all are overloaded,
+ * or this client is. So a deputy is asked only if it has been much quicker than this wait, and only
  * for one key in twenty of those that the client asks for. Only one key in 200 may be asked in
- * vain: without the backup answering first, or while more than a few servers are slow. Only that
+ * vain: without the deputy answering first, or while more than a few servers are slow. Only that
  * second limit holds while the owner is {@linkplain Connection#isMute mute}.
  */
 final class SecondReads {
@@ -53,7 +53,7 @@ final class SecondReads {
     inVain.add(keys);
   }
 
-  /** A backup has answered before the owner. */
+  /** A deputy has answered before the owner. */
   void onWin() {
     if (!router.outages().areManySlow()) {
       inVain.add(inVain.price);
@@ -63,17 +63,17 @@ final class SecondReads {
   /** The server to ask for {@code key} besides {@code owner}, if that is worth its cost. */
   @Nullable Connection helperFor(Key key, Connection owner) {
     router.outages().onSlow(owner.address());
-    Connection backup =
+    Connection deputy =
         (inAll.isSpent() && !owner.isMute()) || inVain.isSpent() || router.isRecovering()
             ? null
-            : router.backup(key);
-    if (backup == null
-        || backup.isSlow()
-        || TIMES_QUICKER * backup.window().usualWaitNanos() > owner.slowNanos()) {
+            : router.deputy(key);
+    if (deputy == null
+        || deputy.isSlow()
+        || TIMES_QUICKER * deputy.window().usualWaitNanos() > owner.slowNanos()) {
       return null;
     }
     inAll.add(owner.isMute() ? 0 : -inAll.price);
     inVain.add(-inVain.price * (router.outages().areMostBehind() ? TIMES_DEARER : 1));
-    return backup;
+    return deputy;
   }
 }

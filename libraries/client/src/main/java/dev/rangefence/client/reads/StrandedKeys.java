@@ -46,9 +46,9 @@ final class StrandedKeys {
       Key key = first.query.set().key(first.slot);
       Connection owner = router.owner(key);
       boolean out = owner != null && owner.problem() != null;
-      Connection backup = out ? router.backup(key) : null;
-      if (backup != null) {
-        backup.window().startSlowly(); // The owner may be back in a moment too.
+      Connection deputy = out ? router.deputy(key) : null;
+      if (deputy != null) {
+        deputy.window().startSlowly(); // The owner may be back in a moment too.
       } else if (out) {
         router.awaitRoute(first.query, owner, () -> review(address, all));
         all.forEach(attempt -> attempt.query.obstacle = first.query.obstacle);

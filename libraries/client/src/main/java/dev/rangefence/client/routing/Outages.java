@@ -13,7 +13,7 @@ import java.util.Set;
  * in which many are.
  *
  * <p>Only an outage that lasts is complained of (L8). A server that is cold or starved also sends
- * its readers to backups, but answers in between, and taking its ranges would only make it colder.
+ * its readers to deputies, but answers in between, and taking its ranges would only make it colder.
  */
 public final class Outages {
   private static final long LASTING_NANOS = Duration.ofSeconds(1).toNanos();
@@ -34,7 +34,7 @@ public final class Outages {
 
   private static final int SERVERS_PER_LATE_ONE = 16;
 
-  /** From the first key that went to a backup, until the owner's next sign of life. */
+  /** From the first key that went to a deputy, until the owner's next sign of life. */
   private static final class Outage {
     long complainAtNanos;
     int keys;
@@ -58,7 +58,7 @@ public final class Outages {
   }
 
   /**
-   * A key of {@code owner}, which has a problem, goes to a backup. Returns how many keys to
+   * A key of {@code owner}, which has a problem, goes to a deputy. Returns how many keys to
    * complain of now, if any.
    */
   int countDiverted(Address owner) {
@@ -110,7 +110,7 @@ public final class Outages {
 
   /**
    * Whether most servers have lately said that they are far behind. A late one is then most likely
-   * short of CPU, and so is its backup, to which a read costs as much as dozens of hits.
+   * short of CPU, and so is its deputy, to which a read costs as much as dozens of hits.
    */
   public boolean areMostBehind() {
     return behind.count() > half;

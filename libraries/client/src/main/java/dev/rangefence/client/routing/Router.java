@@ -96,11 +96,11 @@ public final class Router implements ConnectionListener {
     return maps.map();
   }
 
-  /** Tells {@code backup}, which gets {@code key} instead, if its owner's outage lasts (L8). */
-  public void complainOf(Connection owner, Key key, Connection backup) {
+  /** Tells {@code deputy}, which gets {@code key} instead, if its owner's outage lasts (L8). */
+  public void complainOf(Connection owner, Key key, Connection deputy) {
     int keys = outages.countDiverted(owner.address());
     if (keys > 0) {
-      backup.tell(new Request.Complaint(key.position(), keys));
+      deputy.tell(new Request.Complaint(key.position(), keys));
     }
   }
 
@@ -150,13 +150,13 @@ public final class Router implements ConnectionListener {
   }
 
   /**
-   * Returns the key's backup (C2), or if that is out too, the server that all clients try next.
+   * Returns the key's deputy (C2), or if that is out too, the server that all clients try next.
    * That one must not be falling silent itself. When all servers stand still, the last that a
    * client gives up on would otherwise be sent the keys of all the others.
    */
-  public @Nullable Connection backup(Key key) {
-    CacheServer backup = map().backupAt(key.position());
-    Connection connection = backup == null ? null : connections.usable(backup);
+  public @Nullable Connection deputy(Key key) {
+    CacheServer deputy = map().deputyAt(key.position());
+    Connection connection = deputy == null ? null : connections.usable(deputy);
     if (connection != null) {
       return connection;
     }

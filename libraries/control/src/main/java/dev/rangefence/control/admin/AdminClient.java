@@ -182,7 +182,7 @@ public final class AdminClient implements AutoCloseable {
     return ask(request, AdminMessage.AtVersion.class).thenApply(AdminMessage.AtVersion::version);
   }
 
-  /** Completes once the cache servers answer applications. A loader's mark must allow it. */
+  /** Completes once the cache servers answer applications. A loader's banner must allow it. */
   public CompletableFuture<Void> open() {
     return order(new AdminMessage.Open());
   }

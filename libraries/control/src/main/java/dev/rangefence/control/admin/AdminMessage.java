@@ -75,7 +75,7 @@ public sealed interface AdminMessage {
   record SetController(Address address, boolean member) implements AdminMessage {}
 
   /**
-   * Opens the cluster if a loader's mark in storage says so (I9). It is done once every cache
+   * Opens the cluster if a loader's banner in storage says so (I9). It is done once every cache
    * server with a lease has heard.
    */
   @Tag(25)

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * no cluster --create--------> open
- * no cluster --a loader------> closed --a mark says "opened"--> open
+ * no cluster --a loader------> closed --a banner says "opened"--> open
  * </pre>
  *
  * <p>Only a loader writes while the cluster is closed, and only applications once it is open.
@@ -35,16 +35,16 @@ public final class Loading {
    * The hidden keys in which storage records what is being loaded, and then that the cluster has
    * opened. They lie all over, since storage may lose some groups.
    */
-  public static final List<Key> MARKS =
+  public static final List<Key> BANNERS =
       IntStream.range(0, 64).mapToObj(i -> GatewayKeys.prefix("restore " + i).asKey()).toList();
 
-  /** The marks' last value. Any other names the source that is being loaded. */
+  /** The banners' last value. Any other names the source that is being loaded. */
   public static final Bytes OPENED = Bytes.utf8("opened");
 
   private Loading() {}
 
-  /** Whether a mark with this value opens the cluster. */
-  public static boolean opens(@Nullable Bytes mark) {
-    return OPENED.equals(mark);
+  /** Whether a banner with this value opens the cluster. */
+  public static boolean opens(@Nullable Bytes banner) {
+    return OPENED.equals(banner);
   }
 }

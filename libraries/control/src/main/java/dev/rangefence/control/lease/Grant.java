@@ -7,4 +7,4 @@ package dev.rangefence.control.lease;
  * @param shownOwner the lease that the map names there, or nobody if that lease has ended (M7)
  * @param fenced whether the controller already knows that the former owner is fenced
  */
-public record Grant(Claim claim, long firstEpoch, long shownOwner, boolean fenced) {}
+public record Grant(Deed deed, long firstEpoch, long shownOwner, boolean fenced) {}

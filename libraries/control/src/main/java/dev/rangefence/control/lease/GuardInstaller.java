@@ -24,12 +24,12 @@ public final class GuardInstaller {
   /** Hears how installs end. It hears nothing of one that was cancelled. */
   public interface Listener {
     /**
-     * @param replaced the guard of the whole claim until this install, or {@link Token#NONE}
+     * @param replaced the guard of the whole deed until this install, or {@link Token#NONE}
      */
-    void installed(Claim claim, Token replaced);
+    void installed(Deed deed, Token replaced);
 
-    /** Storage will take only a token above {@code above} for part of the claim. */
-    void outranked(Claim claim, Token above);
+    /** Storage will take only a token above {@code above} for part of the deed. */
+    void outranked(Deed deed, Token above);
 
     /** Storage did not answer. The install goes on. */
     default void unanswered(long position) {}
@@ -55,17 +55,17 @@ public final class GuardInstaller {
   }
 
   /**
-   * Installs the guard unless it is in, and says where in {@code claim} it stands. It passes over
+   * Installs the guard unless it is in, and says where in {@code deed} it stands. It passes over
    * single positions with a higher guard, as leaders leave them (I4). If any more has fallen, the
    * answer is nowhere. Fails if storage does not say.
    */
   public static CompletableFuture<List<Interval>> standing(
-      Store store, Claim claim, HolderId holder) {
-    return standing(store, claim, holder, List.of(claim.interval()));
+      Store store, Deed deed, HolderId holder) {
+    return standing(store, deed, holder, List.of(deed.interval()));
   }
 
   private static CompletableFuture<List<Interval>> standing(
-      Store store, Claim rest, HolderId holder, List<Interval> parts) {
+      Store store, Deed rest, HolderId holder, List<Interval> parts) {
     return store
         .install(rest.interval(), rest.token(), holder)
         .thenCompose(result ->
@@ -86,16 +86,16 @@ public final class GuardInstaller {
   }
 
   private static CompletableFuture<List<Interval>> standingAfter(
-      Interval answered, Store store, Claim asked, HolderId holder, List<Interval> parts) {
+      Interval answered, Store store, Deed asked, HolderId holder, List<Interval> parts) {
     List<Interval> rest = asked.interval().minus(answered);
     return rest.isEmpty()
         ? CompletableFuture.completedFuture(parts)
-        : standing(store, new Claim(rest.getFirst(), asked.token()), holder, parts);
+        : standing(store, new Deed(rest.getFirst(), asked.token()), holder, parts);
   }
 
-  /** {@code holder} names the lease that the claim was granted to (G10). */
-  public Install install(Claim claim, HolderId holder) {
-    Install install = new Install(claim, holder);
+  /** {@code holder} names the lease that the deed was granted to (G10). */
+  public Install install(Deed deed, HolderId holder) {
+    Install install = new Install(deed, holder);
     enqueue(install);
     return install;
   }
@@ -111,7 +111,7 @@ public final class GuardInstaller {
       if (!install.cancelled) {
         inFlight++;
         store
-            .install(install.rest, install.claim.token(), install.holder)
+            .install(install.rest, install.deed.token(), install.holder)
             .thenAccept(result -> loop.execute(() -> onResult(install, result)));
       }
     }
@@ -128,15 +128,14 @@ public final class GuardInstaller {
         List<Interval> rest = install.rest.minus(covered.interval());
         install.covered = install.covered == null ? covered : install.covered.followedBy(covered);
         if (rest.isEmpty()) {
-          listener.installed(install.claim, install.covered.replaced());
+          listener.installed(install.deed, install.covered.replaced());
         } else {
           install.rest = new Interval(rest.getFirst().first(), install.rest.last());
           enqueue(install);
         }
       }
-      case InstallResult.Outranked outranked ->
-          listener.outranked(install.claim, outranked.guard());
-      case InstallResult.GuardsLost lost -> listener.outranked(install.claim, lost.floor());
+      case InstallResult.Outranked outranked -> listener.outranked(install.deed, outranked.guard());
+      case InstallResult.GuardsLost lost -> listener.outranked(install.deed, lost.floor());
       case InstallResult.Retry _ -> {
         listener.unanswered(install.rest.first());
         loop.schedule(RETRY_PAUSE, () -> enqueue(install));
@@ -146,16 +145,16 @@ public final class GuardInstaller {
 
   /** One install in progress. */
   public static final class Install {
-    private final Claim claim;
+    private final Deed deed;
     private final HolderId holder;
     private Interval rest;
     private InstallResult.@Nullable Covered covered;
     private boolean cancelled;
 
-    private Install(Claim claim, HolderId holder) {
+    private Install(Deed deed, HolderId holder) {
       this.holder = holder;
-      this.claim = claim;
-      this.rest = claim.interval();
+      this.deed = deed;
+      this.rest = deed.interval();
     }
 
     /** Sends no more of it. What was sent may still land, and can only raise a guard (G2). */

@@ -89,15 +89,15 @@ public sealed interface LeaseMessage {
    *     that says that nobody serves them for {@link #RELEASE_PROMISE} from the request (M6).
    */
   @Tag(3)
-  record Released(List<Claim> claims, boolean prompted) implements LeaseMessage {}
+  record Released(List<Deed> deeds, boolean prompted) implements LeaseMessage {}
 
   /** The guards of these are in. */
   @Tag(4)
-  record Installed(List<Claim> claims) implements LeaseMessage {}
+  record Installed(List<Deed> deeds) implements LeaseMessage {}
 
   /** Asks for fresh tokens (G5, G6), above the highest one that storage has mentioned. */
   @Tag(5)
-  record WantTokens(List<Claim> claims, Token above) implements LeaseMessage {}
+  record WantTokens(List<Deed> deeds, Token above) implements LeaseMessage {}
 
   /** The server has just reached storage for {@code interval}, and is ready to be granted it. */
   @Tag(6)
@@ -105,7 +105,7 @@ public sealed interface LeaseMessage {
 
   /** The tenures of these have begun to serve (M2). */
   @Tag(7)
-  record Serving(List<Claim> claims) implements LeaseMessage {}
+  record Serving(List<Deed> deeds) implements LeaseMessage {}
 
   /**
    * All that the server has acknowledged on the database, sent as it grows and in answer to each
@@ -188,7 +188,7 @@ public sealed interface LeaseMessage {
 
   /** Asks for {@link Released}. Giving up a range is always safe, so this needs no commit. */
   @Tag(36)
-  record Release(Claim claim) implements LeaseMessage {}
+  record Release(Deed deed) implements LeaseMessage {}
 
   @Tag(37)
   record MapChanged(MapUpdate update) implements LeaseMessage {}

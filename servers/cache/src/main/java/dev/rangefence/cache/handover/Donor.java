@@ -8,7 +8,7 @@ import dev.rangefence.cache.keys.handover.WriteLog;
 import dev.rangefence.cache.keys.reads.Ages;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.owner.Tenure;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
@@ -54,7 +54,7 @@ public final class Donor {
   private final Shards shards;
   private final Loop loop;
   private final Map<Long, Copy> copies = new ConcurrentHashMap<>();
-  private final Map<Claim, List<Tenure.Run>> released = new HashMap<>();
+  private final Map<Deed, List<Tenure.Run>> released = new HashMap<>();
   private final AtomicLong pagesSent = new AtomicLong();
   private volatile boolean keepsAll;
 
@@ -85,11 +85,11 @@ public final class Donor {
     return pagesSent.get();
   }
 
-  /** From any thread. {@code tenures} end under the guard of {@code claim}. */
-  public void leaving(Claim claim, List<Tenure.Run> tenures) {
+  /** From any thread. {@code tenures} end under the guard of {@code deed}. */
+  public void leaving(Deed deed, List<Tenure.Run> tenures) {
     loop.execute(() -> {
-      released.put(claim, tenures);
-      loop.schedule(KEEP, () -> released.remove(claim));
+      released.put(deed, tenures);
+      loop.schedule(KEEP, () -> released.remove(deed));
     });
   }
 
@@ -143,7 +143,7 @@ public final class Donor {
       return new HandoverMessage.Changes(List.of(), new int[0], List.of());
     }
     List<Tenure.Run> tenures =
-        released.getOrDefault(new Claim(copy.interval, succeeded.guard()), List.of());
+        released.getOrDefault(new Deed(copy.interval, succeeded.guard()), List.of());
     return new HandoverMessage.Changes(
         tenures, written, shared.keySets().export(tenures, KEY_SET_BYTES));
   }

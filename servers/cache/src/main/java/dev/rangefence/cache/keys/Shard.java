@@ -13,7 +13,7 @@ import dev.rangefence.cache.keys.handover.Hints;
 import dev.rangefence.cache.keys.handover.Transfers;
 import dev.rangefence.cache.keys.listings.ListingMemory;
 import dev.rangefence.cache.keys.listings.Listings;
-import dev.rangefence.cache.keys.reads.BackupReads;
+import dev.rangefence.cache.keys.reads.DeputyReads;
 import dev.rangefence.cache.keys.reads.KeySetLoader;
 import dev.rangefence.cache.keys.reads.KeyState;
 import dev.rangefence.cache.keys.reads.Overlaps;
@@ -54,7 +54,7 @@ public final class Shard {
   private final Sightings sightings;
   private final Hints hints = new Hints(this);
   private final ReadQueues fills;
-  private final BackupReads backupReads;
+  private final DeputyReads deputyReads;
   private final Overlaps overlaps;
   private final StorageSilence silence;
   private final Map<Key, KeyState> states = new LinkedHashMap<>();
@@ -85,7 +85,7 @@ public final class Shard {
     this.recentWrites = new RecentWrites(loop.clock());
     this.sightings = new Sightings(loop.clock());
     this.fills = new ReadQueues(this, windows, false);
-    this.backupReads = new BackupReads(this, new ReadQueues(this, windows, true));
+    this.deputyReads = new DeputyReads(this, new ReadQueues(this, windows, true));
     this.overlaps = new Overlaps(this);
     this.silence = new StorageSilence(loop, shared.ownership(), windows);
     this.fronted = new FrontedKeys(this, shared);
@@ -104,9 +104,9 @@ public final class Shard {
     hints.adopt(key);
     Entry entry = find(key);
     if (tenure == null && !silence.watchesUnowned(key.position())) {
-      backupReads.read(key, reader);
+      deputyReads.read(key, reader);
     } else if (tenure == null || !mayAnswer(tenure, key.position())) {
-      silence.read(key.position(), reader, miss -> backupReads.read(key, miss));
+      silence.read(key.position(), reader, miss -> deputyReads.read(key, miss));
     } else if (entry != null) {
       entry.countUse();
       reader.found(

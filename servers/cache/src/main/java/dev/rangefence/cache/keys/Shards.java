@@ -139,14 +139,17 @@ public final class Shards {
     }
   }
 
-  /** Reads the mark of fronted tables, and then runs one of the two on the shard's loop (F11). */
+  /**
+   * Reads the reservation of fronted tables, and then runs one of the two on the shard's loop
+   * (F11).
+   */
   private void unlessFronted(Shard shard, Runnable task, Consumer<Decline> refuse) {
     read(
-        Fronted.MARK,
+        Fronted.RESERVATION,
         new Reader() {
           @Override
-          public void found(Stored mark, long sinceNanos) {
-            if (exists(mark)) {
+          public void found(Stored reservation, long sinceNanos) {
+            if (exists(reservation)) {
               declined(Fronting.NO_DATABASE);
             } else {
               shard.loop().execute(task);

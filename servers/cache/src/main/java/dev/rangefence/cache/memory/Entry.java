@@ -159,7 +159,7 @@ public final class Entry implements Payload.OffHeap {
 
   /** Where the value lies in the process's memory. A compressed one lies nowhere, and throws. */
   public long valueAddress() {
-    Invariant.check(!Compression.isMarked(header()), "only an expanded value is read in place");
+    Invariant.check(!Compression.isFlagged(header()), "only an expanded value is read in place");
     return answerAddress() + VALUE;
   }
 
@@ -182,7 +182,7 @@ public final class Entry implements Payload.OffHeap {
   @Override
   public int length() {
     int header = header();
-    return Compression.isMarked(header) ? MEMORY.get(WIRE_INT, answerAddress() + VALUE) : header;
+    return Compression.isFlagged(header) ? MEMORY.get(WIRE_INT, answerAddress() + VALUE) : header;
   }
 
   @Override
@@ -196,7 +196,7 @@ public final class Entry implements Payload.OffHeap {
 
   @Override
   public void writeTo(ByteBuf out) {
-    if (Compression.isMarked(header())) {
+    if (Compression.isFlagged(header())) {
       Raw.write(copyValue(answerAddress()), out);
     } else {
       writeStoredTo(out);

@@ -1,7 +1,7 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.Batch;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Installed;
 import dev.rangefence.control.lease.LeaseMessage.Released;
@@ -13,37 +13,36 @@ import java.util.function.Consumer;
 
 /** What a server tells the controller about its ranges, in batches. One loop only. */
 final class Confirmations {
-  private final Batch<Claim> released;
-  private final Batch<Claim> releasedUnprompted;
-  private final Batch<Claim> installed;
-  private final Batch<Claim> serving;
-  private final Batch<Claim> wantTokens;
+  private final Batch<Deed> released;
+  private final Batch<Deed> releasedUnprompted;
+  private final Batch<Deed> installed;
+  private final Batch<Deed> serving;
+  private final Batch<Deed> wantTokens;
   private Token highestInStorage = Token.NONE;
 
   Confirmations(Loop loop, Consumer<LeaseMessage> controller) {
-    released = new Batch<>(loop, claims -> controller.accept(new Released(claims, true)));
-    releasedUnprompted =
-        new Batch<>(loop, claims -> controller.accept(new Released(claims, false)));
-    installed = new Batch<>(loop, claims -> controller.accept(new Installed(claims)));
-    serving = new Batch<>(loop, claims -> controller.accept(new Serving(claims)));
+    released = new Batch<>(loop, deeds -> controller.accept(new Released(deeds, true)));
+    releasedUnprompted = new Batch<>(loop, deeds -> controller.accept(new Released(deeds, false)));
+    installed = new Batch<>(loop, deeds -> controller.accept(new Installed(deeds)));
+    serving = new Batch<>(loop, deeds -> controller.accept(new Serving(deeds)));
     wantTokens =
-        new Batch<>(loop, claims -> controller.accept(new WantTokens(claims, highestInStorage)));
+        new Batch<>(loop, deeds -> controller.accept(new WantTokens(deeds, highestInStorage)));
   }
 
-  void released(Claim claim, boolean prompted) {
-    (prompted ? released : releasedUnprompted).add(claim);
+  void released(Deed deed, boolean prompted) {
+    (prompted ? released : releasedUnprompted).add(deed);
   }
 
-  void installed(Claim claim) {
-    installed.add(claim);
+  void installed(Deed deed) {
+    installed.add(deed);
   }
 
-  void serving(Claim claim) {
-    serving.add(claim);
+  void serving(Deed deed) {
+    serving.add(deed);
   }
 
-  void wantToken(Claim claim, Token above) {
+  void wantToken(Deed deed, Token above) {
     highestInStorage = highestInStorage.max(above);
-    wantTokens.add(claim);
+    wantTokens.add(deed);
   }
 }

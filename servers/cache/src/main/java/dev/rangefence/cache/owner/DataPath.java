@@ -1,6 +1,6 @@
 package dev.rangefence.cache.owner;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.protocol.map.CacheServer;
@@ -22,10 +22,10 @@ public interface DataPath {
   void recall(Interval interval, Runnable done);
 
   /**
-   * The recall is over, and {@code tenures} are about to end, with the claim's guard in. Their
+   * The recall is over, and {@code tenures} are about to end, with the deed's guard in. Their
    * entries stay good for whoever replaces that very guard (M1).
    */
-  default void leaving(Claim claim, List<Tenure.Run> tenures) {}
+  default void leaving(Deed deed, List<Tenure.Run> tenures) {}
 
   /** A guard has gone in for {@code interval}, in place of {@code replaced} if that is a token. */
   default void installed(Interval interval, Token replaced) {}
@@ -40,7 +40,7 @@ public interface DataPath {
    * A range that was released may be served again (M6). What was said of it in {@link #leaving} no
    * longer holds. Run {@code done} once each write there has had its outcome.
    */
-  default void returning(Claim claim, Runnable done) {
+  default void returning(Deed deed, Runnable done) {
     done.run();
   }
 

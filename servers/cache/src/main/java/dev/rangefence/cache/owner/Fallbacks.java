@@ -1,7 +1,7 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.cache.owner.HeldRange.Stage;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.control.lease.LeaseMessage;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * waiting --the promise and the term are over--> settling --no write is out--> asking
  * asking --the guard stands--> serving
  * asking, serving --it does not--> over --the target offers its own (M7)--> waiting
- * serving --a leader has marked a position (I4)--> waiting
+ * serving --a leader has staked a position (I4)--> waiting
  * any --word from the controllers--> waiting
  * </pre>
  *
@@ -59,17 +59,17 @@ final class Fallbacks {
     Step step = Step.WAITING;
     Runnable voidLookups = () -> {};
 
-    /** What it serves: the range, less the positions that a leader has marked. */
+    /** What it serves: the range, less the positions that a leader has staked. */
     List<Interval> parts;
 
     Attempt(HeldRange range, Guard guard) {
       this.range = range;
       this.guard = guard;
-      this.parts = List.of(range.claim.interval());
+      this.parts = List.of(range.deed.interval());
     }
 
     Interval interval() {
-      return range.claim.interval();
+      return range.deed.interval();
     }
   }
 
@@ -99,7 +99,7 @@ final class Fallbacks {
   void onReleased(HeldRange range, HolderId self) {
     stayOut(range);
     if (range.mayFallBack() && attemptAt(range) == null) {
-      begin(range, new Guard(range.claim.token(), self));
+      begin(range, new Guard(range.deed.token(), self));
     }
   }
 
@@ -112,16 +112,16 @@ final class Fallbacks {
     if (attempt != null && !offered.token().isAbove(attempt.guard.token())) {
       return true;
     }
-    boolean fresh = isFresh(new Claim(range.claim.interval(), offered.token()));
+    boolean fresh = isFresh(new Deed(range.deed.interval(), offered.token()));
     if (fresh) {
-      taken.put(range.claim.interval(), offered.token());
+      taken.put(range.deed.interval(), offered.token());
       begin(range, offered);
     }
     return fresh;
   }
 
   /** Whether this server has ever taken that token, or a later one, from an offer. */
-  boolean hasTaken(Claim offered) {
+  boolean hasTaken(Deed offered) {
     return taken.spans(offered.interval()).stream()
         .anyMatch(span -> !offered.token().isAbove(span.value()));
   }
@@ -130,11 +130,11 @@ final class Fallbacks {
   void takeBack(HeldRange range, HolderId self) {
     stayOut(range);
     range.servedByNoOther = true;
-    begin(range, new Guard(range.claim.token(), self));
+    begin(range, new Guard(range.deed.token(), self));
   }
 
   private void begin(HeldRange range, Guard guard) {
-    replace(range.claim.interval(), new Attempt(range, guard));
+    replace(range.deed.interval(), new Attempt(range, guard));
   }
 
   /**
@@ -153,7 +153,7 @@ final class Fallbacks {
   }
 
   private @Nullable Attempt attemptAt(HeldRange range) {
-    return attempts.get(range.claim.interval().first());
+    return attempts.get(range.deed.interval().first());
   }
 
   /** The released range at {@code position}, if it could be taken back. For any thread. */
@@ -162,9 +162,9 @@ final class Fallbacks {
     return attempt == null ? null : attempt.range;
   }
 
-  /** This server gives up the guard of {@code claim}, under which it has never served (M7). */
-  void onOffering(Claim claim) {
-    improvised.put(claim.interval(), claim.token());
+  /** This server gives up the guard of {@code deed}, under which it has never served (M7). */
+  void onOffering(Deed deed) {
+    improvised.put(deed.interval(), deed.token());
   }
 
   /**
@@ -172,20 +172,20 @@ final class Fallbacks {
    * controllers have recorded a fence that a fallback, here or under an offered guard, may outlast.
    */
   boolean admit(Grant grant) {
-    Claim claim = grant.claim();
+    Deed deed = grant.deed();
     if (grant.fenced()) {
-      return improvised.spans(claim.interval()).isEmpty();
+      return improvised.spans(deed.interval()).isEmpty();
     }
-    boolean fresh = isFresh(claim);
+    boolean fresh = isFresh(deed);
     if (fresh) {
-      improvised.remove(claim.interval()); // The controllers judge when this fence has done.
+      improvised.remove(deed.interval()); // The controllers judge when this fence has done.
     }
     return fresh;
   }
 
-  private boolean isFresh(Claim claim) {
-    return improvised.spans(claim.interval()).stream()
-        .allMatch(span -> claim.token().isAbove(span.value()));
+  private boolean isFresh(Deed deed) {
+    return improvised.spans(deed.interval()).stream()
+        .allMatch(span -> deed.token().isAbove(span.value()));
   }
 
   /** Gives up every range that reaches into {@code interval}. */
@@ -223,7 +223,7 @@ final class Fallbacks {
       if (attempt.step == Step.WAITING && range.stage == Stage.RELEASED && isPromiseOver(range)) {
         anyUnderWay = true;
         attempt.step = Step.SETTLING;
-        dataPath.get().returning(range.claim, () -> loop.execute(() -> onSettled(attempt)));
+        dataPath.get().returning(range.deed, () -> loop.execute(() -> onSettled(attempt)));
       }
     }
   }
@@ -254,8 +254,8 @@ final class Fallbacks {
    * may install another.
    */
   private CompletableFuture<Boolean> ask(Attempt attempt) {
-    Claim claim = new Claim(attempt.interval(), attempt.guard.token());
-    return GuardInstaller.standing(store, claim, attempt.guard.holder())
+    Deed deed = new Deed(attempt.interval(), attempt.guard.token());
+    return GuardInstaller.standing(store, deed, attempt.guard.holder())
         .thenApply(standing -> onAnswer(attempt, standing));
   }
 

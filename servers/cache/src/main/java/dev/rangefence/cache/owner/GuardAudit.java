@@ -50,7 +50,7 @@ final class GuardAudit {
   /** The held ranges that storage has denied. */
   List<Interval> denied() {
     denied.removeIf(range -> !holdings.isHeld(range));
-    return denied.stream().map(range -> range.claim.interval()).toList();
+    return denied.stream().map(range -> range.deed.interval()).toList();
   }
 
   /** Asks the next group, unless a question is open. */
@@ -88,7 +88,7 @@ final class GuardAudit {
             .flatMap(holdings::guardedIn)
             .distinct()
             .limit(RANGES_PER_PASS)
-            .map(range -> range.claim.interval())
+            .map(range -> range.deed.interval())
             .toList();
     nextPosition = some.size() < RANGES_PER_PASS ? Long.MIN_VALUE : some.getLast().last() + 1;
     shares.addAll(store.byGroup(some));
@@ -113,7 +113,7 @@ final class GuardAudit {
 
   private CompletableFuture<Void> askAbout(HeldRange range) {
     return store
-        .isGuardedFor(holder.get(), List.of(range.claim.interval()))
+        .isGuardedFor(holder.get(), List.of(range.deed.interval()))
         .thenAccept(stands -> {
           if (!stands && holdings.isHeld(range) && denied.add(range)) {
             holdings.guardDenied(range);

@@ -1,6 +1,6 @@
 package dev.rangefence.cache.owner;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.MapHistory;
 import dev.rangefence.core.Interval;
@@ -101,21 +101,19 @@ final class GuardOffers {
 
   private Message answer(Offer offer) {
     CacheServer self = keeper.self();
-    Claim claim = offer.grant().claim();
+    Deed deed = offer.grant().deed();
     if (self == null || self.id() != offer.grant().shownOwner()) {
       return new Answer(false);
     } else if (!isRecorded(offer)) {
-      return new Answer(keeper.isTermOver() && holdings.take(claim, offer.holder()));
+      return new Answer(keeper.isTermOver() && holdings.take(deed, offer.holder()));
     }
-    return fallbacks.hasTaken(claim)
-        ? new Answer(true)
-        : new Recorded(maps.since(offer.mapEpoch()));
+    return fallbacks.hasTaken(deed) ? new Answer(true) : new Recorded(maps.since(offer.mapEpoch()));
   }
 
   /** An older map may name the target for an earlier tenure. */
   private boolean isRecorded(Offer offer) {
     RangeMap map = maps.map();
-    Interval interval = offer.grant().claim().interval();
+    Interval interval = offer.grant().deed().interval();
     return map.epoch() >= offer.grant().firstEpoch()
         && LongStream.of(interval.first(), interval.last())
             .mapToObj(map::ownerAt)

@@ -1,6 +1,6 @@
 package dev.rangefence.cache.owner;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.GuardInstaller.Install;
 import dev.rangefence.core.Token;
@@ -19,14 +19,14 @@ final class HeldRange {
   }
 
   final Grant grant;
-  final Claim claim;
+  final Deed deed;
 
   /** Shared by all ranges with this token, which splits make. */
   final TokenUse use;
 
   final long issuedNanos;
 
-  /** The claim's token, or one that was offered for a fallback (M7). */
+  /** The deed's token, or one that was offered for a fallback (M7). */
   volatile Token writeToken;
 
   /** The controllers have asked for the release in this session, and have had no answer yet. */
@@ -72,10 +72,10 @@ final class HeldRange {
 
   HeldRange(Grant grant, TokenUse use, long issuedNanos) {
     this.issuedNanos = issuedNanos;
-    this.claim = grant.claim();
+    this.deed = grant.deed();
     this.grant = grant;
     this.fallbackEpoch = grant.firstEpoch();
-    this.writeToken = claim.token();
+    this.writeToken = deed.token();
     this.use = use;
   }
 

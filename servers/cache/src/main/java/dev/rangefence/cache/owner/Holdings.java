@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.cache.owner.HeldRange.Stage;
 import dev.rangefence.cache.owner.Tenure.Phase;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.core.Interval;
@@ -97,7 +97,7 @@ final class Holdings implements GuardInstaller.Listener {
   /** For any thread. */
   @Nullable Interval rangeAt(long position) {
     HeldRange range = ranges.get(position);
-    return range == null ? null : range.claim.interval();
+    return range == null ? null : range.deed.interval();
   }
 
   /** For any thread. */
@@ -138,7 +138,7 @@ final class Holdings implements GuardInstaller.Listener {
   void guardsRefused(Interval interval, Token highest) {
     List<HeldRange> refused = new ArrayList<>();
     for (HeldRange range : ranges.values(interval)) {
-      if (range.guardIn && range.stage != Stage.RESUMED && !range.claim.token().isAbove(highest)) {
+      if (range.guardIn && range.stage != Stage.RESUMED && !range.deed.token().isAbove(highest)) {
         range.refusedUpTo = highest;
         range.guardIn = false;
         refused.add(range);
@@ -151,7 +151,7 @@ final class Holdings implements GuardInstaller.Listener {
 
   void retireToken(long position, Token token) {
     for (HeldRange range : ranges.values(Interval.at(position))) {
-      if (range.claim.token().equals(token)) {
+      if (range.deed.token().equals(token)) {
         wantToken(range, Token.NONE);
       }
     }
@@ -168,7 +168,7 @@ final class Holdings implements GuardInstaller.Listener {
   /** Replaces old tokens where that pays, in the ranges that start in {@code slice}. */
   void retireOldTokens(Interval slice, Duration age) {
     for (HeldRange range : ranges.values(slice)) {
-      if (slice.contains(range.claim.interval().first())
+      if (slice.contains(range.deed.interval().first())
           && range.use.isWorthReplacing()
           && loop.clock().nanos() - range.issuedNanos >= age.toNanos()) {
         wantToken(range, Token.NONE);
@@ -187,7 +187,7 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   boolean isHeld(HeldRange range) {
-    return range.stage == Stage.HELD && range.equals(find(range.claim));
+    return range.stage == Stage.HELD && range.equals(find(range.deed));
   }
 
   /** Storage has said that a guard of {@code range} does not name this lease. */
@@ -197,13 +197,13 @@ final class Holdings implements GuardInstaller.Listener {
 
   /** Whether {@code grant} is older than one that this lease has had, and is not what it holds. */
   boolean isPast(Grant grant) {
-    Claim claim = grant.claim();
-    HeldRange held = ranges.get(claim.interval().first());
+    Deed deed = grant.deed();
+    HeldRange held = ranges.get(deed.interval().first());
     boolean current =
         held != null
-            && held.claim.token().equals(claim.token())
-            && held.claim.interval().contains(claim.interval());
-    return !current && !claim.token().isAbove(highestGranted);
+            && held.deed.token().equals(deed.token())
+            && held.deed.interval().contains(deed.interval());
+    return !current && !deed.token().isAbove(highestGranted);
   }
 
   void endLease() {
@@ -217,8 +217,8 @@ final class Holdings implements GuardInstaller.Listener {
     ranges.forEach(
         Interval.ALL,
         (run, range) -> {
-          Invariant.check(run.equals(range.claim.interval()), "a range is held whole");
-          Invariant.check(!range.claim.token().isAbove(highestGranted), "a held token was granted");
+          Invariant.check(run.equals(range.deed.interval()), "a range is held whole");
+          Invariant.check(!range.deed.token().isAbove(highestGranted), "a held token was granted");
           Invariant.check(
               range.install == null || range.stage == Stage.HELD,
               "a range that is given up installs nothing");
@@ -243,7 +243,7 @@ final class Holdings implements GuardInstaller.Listener {
   /** Starts a session: takes {@code grants} as all there is, and repeats what is unconfirmed. */
   void reset(List<Grant> grants, Lease lease) {
     IntervalMap<Boolean> granted = new IntervalMap<>();
-    grants.forEach(grant -> granted.put(grant.claim().interval(), true));
+    grants.forEach(grant -> granted.put(grant.deed().interval(), true));
     change(granted.gaps(Interval.ALL), grants, lease);
     for (HeldRange range : ranges.values(Interval.ALL)) {
       range.prompted = false;
@@ -258,8 +258,8 @@ final class Holdings implements GuardInstaller.Listener {
     Map<Token, TokenUse> uses = new HashMap<>();
     for (Grant grant : grants) {
       // A server may first hear of a token after its range was split.
-      TokenUse use = uses.computeIfAbsent(grant.claim().token(), _ -> new TokenUse());
-      accept(grant, before.values(grant.claim().interval()), use, lease);
+      TokenUse use = uses.computeIfAbsent(grant.deed().token(), _ -> new TokenUse());
+      accept(grant, before.values(grant.deed().interval()), use, lease);
     }
   }
 
@@ -276,14 +276,14 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   private void accept(Grant grant, List<HeldRange> replaced, TokenUse use, Lease lease) {
-    Claim claim = grant.claim();
-    highestGranted = highestGranted.max(claim.token());
+    Deed deed = grant.deed();
+    highestGranted = highestGranted.max(deed.token());
     HeldRange same =
         replaced.stream()
-            .filter(old -> old.claim.token().equals(claim.token()))
+            .filter(old -> old.deed.token().equals(deed.token()))
             .findFirst()
             .orElse(null);
-    if (same != null && same.claim.equals(claim)) {
+    if (same != null && same.deed.equals(deed)) {
       boolean news = grant.fenced() && !same.controllerKnowsFenced;
       same.controllerKnowsFenced = grant.fenced();
       if (news) {
@@ -301,7 +301,7 @@ final class Holdings implements GuardInstaller.Listener {
           range.servedByNoOther = true;
           range.fallbackEpoch = old.fallbackEpoch;
         });
-    fallbacks.forget(claim.interval());
+    fallbacks.forget(deed.interval());
     range.controllerKnowsFenced = grant.fenced();
     range.guardIn = same != null && same.guardIn;
     range.wasGuarded = same != null && same.wasGuarded;
@@ -313,18 +313,18 @@ final class Holdings implements GuardInstaller.Listener {
     if (range.arrivesBy != null) {
       arriving.add(range);
     }
-    ranges = ranges.with(claim.interval(), range);
+    ranges = ranges.with(deed.interval(), range);
 
     if ((same != null && same.stage != Stage.HELD) || !fallbacks.admit(grant)) {
       recall(range);
       return;
     }
-    range.continuesService = grant.fenced() && areServed(replaced, claim.interval());
-    tenures.begin(claim.interval(), grant.firstEpoch(), lease);
+    range.continuesService = grant.fenced() && areServed(replaced, deed.interval());
+    tenures.begin(deed.interval(), grant.firstEpoch(), lease);
     if (replaced.stream().anyMatch(old -> old.stage == Stage.RECALLING)) {
       recall(range);
     } else if (!range.guardIn) {
-      range.install = installer.install(claim, keeper.holder());
+      range.install = installer.install(deed, keeper.holder());
     } else {
       serveIfFenced(range);
     }
@@ -336,28 +336,28 @@ final class Holdings implements GuardInstaller.Listener {
     if (grant.fenced() || self == null || self.id() != grant.shownOwner()) {
       return Optional.empty();
     }
-    Interval interval = grant.claim().interval();
+    Interval interval = grant.deed().interval();
     return Stream.concat(replaced.stream(), Stream.ofNullable(fallbacks.rangeAt(interval.first())))
-        .filter(old -> old.mayFallBack() && old.claim.interval().contains(interval))
+        .filter(old -> old.mayFallBack() && old.deed.interval().contains(interval))
         .findFirst();
   }
 
   private static boolean areServed(List<HeldRange> ranges, Interval interval) {
     return Suspensions.without(
             List.of(interval),
-            ranges.stream().filter(HeldRange::hasServed).map(old -> old.claim.interval()).toList())
+            ranges.stream().filter(HeldRange::hasServed).map(old -> old.deed.interval()).toList())
         .isEmpty();
   }
 
   @Override
-  public void installed(Claim claim, Token replaced) {
-    HeldRange range = find(claim);
+  public void installed(Deed deed, Token replaced) {
+    HeldRange range = find(deed);
     if (range != null) {
       range.install = null;
       range.guardIn = true;
       range.wasGuarded = true;
       confirm(range);
-      dataPath.get().installed(claim.interval(), replaced);
+      dataPath.get().installed(deed.interval(), replaced);
       serveIfFenced(range);
     }
   }
@@ -369,10 +369,10 @@ final class Holdings implements GuardInstaller.Listener {
     if (mayBeginToServe()) {
       arriving.remove(range);
       range.arrivesBy = null;
-      if (tenures.guarded(range.claim.interval(), loop.clock().nanos())) {
-        confirmations.serving(range.claim);
+      if (tenures.guarded(range.deed.interval(), loop.clock().nanos())) {
+        confirmations.serving(range.deed);
       }
-      dataPath.get().writable(range.claim.interval());
+      dataPath.get().writable(range.deed.interval());
     } else {
       awaitingTerm.add(range);
     }
@@ -387,7 +387,7 @@ final class Holdings implements GuardInstaller.Listener {
   void serveAwaitingTerm() {
     List<HeldRange> ready = List.copyOf(awaitingTerm);
     awaitingTerm.clear();
-    ready.stream().filter(range -> range.equals(find(range.claim))).forEach(this::serveIfFenced);
+    ready.stream().filter(range -> range.equals(find(range.deed))).forEach(this::serveIfFenced);
   }
 
   /**
@@ -404,7 +404,7 @@ final class Holdings implements GuardInstaller.Listener {
           range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
           unrecorded
               .computeIfAbsent(requireNonNull(range.arrivesBy), _ -> new ArrayList<>())
-              .add(range.claim.interval());
+              .add(range.deed.interval());
         }
         recall(range);
       }
@@ -413,11 +413,11 @@ final class Holdings implements GuardInstaller.Listener {
     List<Grant> unfinished =
         unrecorded.entrySet().stream()
             .filter(move ->
-                Suspensions.without(List.of(move.getKey().claim().interval()), move.getValue())
+                Suspensions.without(List.of(move.getKey().deed().interval()), move.getValue())
                     .isEmpty())
             .map(Map.Entry::getKey)
             .toList();
-    unfinished.forEach(grant -> fallbacks.onOffering(grant.claim()));
+    unfinished.forEach(grant -> fallbacks.onOffering(grant.deed()));
     return unfinished;
   }
 
@@ -425,14 +425,14 @@ final class Holdings implements GuardInstaller.Listener {
    * Takes a token that was granted to another server while the map named this one, so that nobody
    * can have served in between.
    */
-  boolean take(Claim offered, HolderId target) {
+  boolean take(Deed offered, HolderId target) {
     HeldRange range = heldOrReleasedAt(offered.interval().first());
     // A write that the offered guard fenced may have earned the range that very token.
     if (range == null
         || !range.mayFallBack()
-        || !range.claim.interval().equals(offered.interval())
-        || range.claim.token().isAbove(offered.token())
-        || (range.claim.equals(offered) && range.wasGuarded)
+        || !range.deed.interval().equals(offered.interval())
+        || range.deed.token().isAbove(offered.token())
+        || (range.deed.equals(offered) && range.wasGuarded)
         || !fallbacks.take(range, new Guard(offered.token(), target))) {
       return false;
     }
@@ -444,9 +444,9 @@ final class Holdings implements GuardInstaller.Listener {
 
   /** Takes back a token that this server has offered, since its move was recorded after all. */
   void takeBack(Grant offered) {
-    List<HeldRange> held = ranges.values(offered.claim().interval());
+    List<HeldRange> held = ranges.values(offered.deed().interval());
     if (held.stream()
-        .allMatch(range -> range.claim.equals(offered.claim()) && range.stage == Stage.RELEASED)) {
+        .allMatch(range -> range.deed.equals(offered.deed()) && range.stage == Stage.RELEASED)) {
       HeldRange range =
           held.isEmpty()
               ? new HeldRange(offered, new TokenUse(), loop.clock().nanos())
@@ -462,8 +462,8 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   @Override
-  public void outranked(Claim claim, Token above) {
-    HeldRange range = find(claim);
+  public void outranked(Deed deed, Token above) {
+    HeldRange range = find(deed);
     if (range != null) {
       wantToken(range, above);
     }
@@ -475,29 +475,29 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   private void wantToken(HeldRange range, Token above) {
-    // If the range was split meanwhile, the claim still stands for both halves.
+    // If the range was split meanwhile, the deed still stands for both halves.
     if (!range.wantsToken && range.stage == Stage.HELD) {
       range.wantsToken = true;
-      confirmations.wantToken(range.claim, above);
+      confirmations.wantToken(range.deed, above);
     }
   }
 
   /** Tells the controller what it has yet to act on. Saying it twice does no harm. */
   private void confirm(HeldRange range) {
     if (range.stage == Stage.RELEASED) {
-      confirmations.released(range.claim, range.prompted);
+      confirmations.released(range.deed, range.prompted);
       range.prompted = false;
       fallbacks.onReleased(range, keeper.holder());
     } else if (range.stage == Stage.HELD && range.wantsToken) {
-      confirmations.wantToken(range.claim, Token.NONE);
+      confirmations.wantToken(range.deed, Token.NONE);
     } else if (range.stage == Stage.HELD && range.guardIn && !range.controllerKnowsFenced) {
-      confirmations.installed(range.claim);
+      confirmations.installed(range.deed);
     }
   }
 
   /** Starts to give up a range, unless the request is for an earlier token. */
-  void release(Claim claim) {
-    HeldRange range = find(claim);
+  void release(Deed deed) {
+    HeldRange range = find(deed);
     if (range != null && range.stage == Stage.HELD) {
       range.prompted = true;
       recall(range);
@@ -516,20 +516,20 @@ final class Holdings implements GuardInstaller.Listener {
   private void recall(HeldRange range) {
     range.stage = Stage.RECALLING;
     range.cancelInstall();
-    tenures.advance(range.claim.interval(), Phase.SERVING, Phase.RELEASING);
-    dataPath.get().recall(range.claim.interval(), whileCurrent(range, () -> drain(range)));
+    tenures.advance(range.deed.interval(), Phase.SERVING, Phase.RELEASING);
+    dataPath.get().recall(range.deed.interval(), whileCurrent(range, () -> drain(range)));
   }
 
   private void drain(HeldRange range) {
     range.stage = Stage.DRAINING;
     if (range.wasGuarded) {
-      dataPath.get().leaving(range.claim, tenures.runsIn(range.claim.interval()));
+      dataPath.get().leaving(range.deed, tenures.runsIn(range.deed.interval()));
     }
-    endTenures(range.claim.interval());
+    endTenures(range.deed.interval());
     dataPath
         .get()
         .drain(
-            range.claim.interval(),
+            range.deed.interval(),
             whileCurrent(
                 range,
                 () -> {
@@ -542,7 +542,7 @@ final class Holdings implements GuardInstaller.Listener {
   private Runnable whileCurrent(HeldRange range, Runnable step) {
     return () ->
         loop.execute(() -> {
-          if (find(range.claim) != null) {
+          if (find(range.deed) != null) {
             step.run();
           }
         });
@@ -559,8 +559,8 @@ final class Holdings implements GuardInstaller.Listener {
     return range == null ? fallbacks.rangeAt(position) : range;
   }
 
-  private @Nullable HeldRange find(Claim claim) {
-    HeldRange range = ranges.get(claim.interval().first());
-    return range != null && range.claim.equals(claim) ? range : null;
+  private @Nullable HeldRange find(Deed deed) {
+    HeldRange range = ranges.get(deed.interval().first());
+    return range != null && range.deed.equals(deed) ? range : null;
   }
 }

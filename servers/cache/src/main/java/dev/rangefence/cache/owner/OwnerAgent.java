@@ -419,7 +419,7 @@ public final class OwnerAgent implements Ownership {
           fronts = true;
           confirmFronting();
         }
-        case Release release -> holdings.release(release.claim());
+        case Release release -> holdings.release(release.deed());
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());
         case MapAt at ->

@@ -119,7 +119,7 @@ public interface Ownership extends AutoCloseable {
   void recordLoad(long position, int weight);
 
   /**
-   * A client has asked backups for {@code keys}, as it cannot reach {@code position}'s owner (L8).
+   * A client has asked deputies for {@code keys}, as it cannot reach {@code position}'s owner (L8).
    */
   void ownerSilent(long position, int keys);
 

@@ -56,8 +56,8 @@ final class Permission {
   private long recalledNanos;
   private boolean coversAll;
 
-  /** Where a user with prefixes has lately read a key from this server as a backup. */
-  private long @Nullable [] backupPositions;
+  /** Where a user with prefixes has lately read a key from this server as a deputy. */
+  private long @Nullable [] deputyPositions;
 
   /** How many of those reads no complaint has counted yet. */
   private long uncountedReads;
@@ -82,7 +82,7 @@ final class Permission {
     if (!Objects.equals(now, prefixes)) {
       scope = now == null ? keys : new KeyScope.Fixed(now);
       coversAll = now != null && now.contains(Bytes.EMPTY);
-      backupPositions = null;
+      deputyPositions = null;
       uncountedReads = 0;
       earlyComplaint = null;
       endPauses.run();
@@ -148,7 +148,7 @@ final class Permission {
     return isLoader() && touchesKeys(request) && !link.peer().may(Right.ADMIN);
   }
 
-  /** No backup would have it. A loader keeps its marks there. */
+  /** No backup would have it. A loader keeps its banners there. */
   private boolean hidesAKey(Transaction write) {
     for (Change change : write.changes()) {
       if (GatewayKeys.include(change.key())) {
@@ -206,14 +206,14 @@ final class Permission {
 
   /**
    * Passes on a complaint (L8). It names a position, which tells nothing of a prefix. So that of a
-   * user with prefixes counts only beside a backup read of one of its keys there, and for no more
+   * user with prefixes counts only beside a deputy read of one of its keys there, and for no more
    * reads than it has made. Either may arrive first.
    */
   void complain(Request.Complaint complaint) {
     long position = complaint.position();
     int keys = Math.max(0, complaint.keys());
     if (!mayReadEveryKey()) {
-      boolean read = backupPositions != null && backupPositions[slotOf(position)] == position;
+      boolean read = deputyPositions != null && deputyPositions[slotOf(position)] == position;
       keys = read ? (int) Math.min(keys, uncountedReads) : 0;
       uncountedReads -= keys;
       earlyComplaint = keys > 0 ? null : complaint;
@@ -232,13 +232,13 @@ final class Permission {
     }
   }
 
-  /** Notes a backup read that is allowed, which may bear out a complaint. */
-  void noteBackupRead(long position) {
-    if (backupPositions == null) {
-      backupPositions = new long[REMEMBERED_POSITIONS];
-      Arrays.setAll(backupPositions, slot -> slot + 1); // No position belongs in such a slot.
+  /** Notes a deputy read that is allowed, which may bear out a complaint. */
+  void noteDeputyRead(long position) {
+    if (deputyPositions == null) {
+      deputyPositions = new long[REMEMBERED_POSITIONS];
+      Arrays.setAll(deputyPositions, slot -> slot + 1); // No position belongs in such a slot.
     }
-    backupPositions[slotOf(position)] = position;
+    deputyPositions[slotOf(position)] = position;
     uncountedReads++;
     if (earlyComplaint != null && earlyComplaint.position() == position) {
       complain(earlyComplaint);

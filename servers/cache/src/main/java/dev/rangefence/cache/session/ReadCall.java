@@ -111,8 +111,8 @@ final class ReadCall {
       if (!session.permission().mayRead(key)) {
         toLookUp.clear(index);
         refusals.declined(index, Refusal.FORBIDDEN);
-      } else if (request.backup()) {
-        session.permission().noteBackupRead(key.position());
+      } else if (request.deputy()) {
+        session.permission().noteDeputyRead(key.position());
       }
     }
     if (refusals.size() > 0) {
@@ -272,7 +272,7 @@ final class ReadCall {
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
       Key key = keys.copyKey(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
-      if (!owned && !request.backup() && shared.isElsewhere(key, request.mapEpoch())) {
+      if (!owned && !request.deputy() && shared.isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
       } else if (overBudget && !keys.isRetried(index)) {

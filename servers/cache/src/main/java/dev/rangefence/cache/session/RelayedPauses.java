@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 
 /**
  * Passes one client's pauses on to the owners that it cannot reach (S5). Their writes would
- * otherwise go on spoiling its reads at the backups. Each owner gets a link for this client alone,
+ * otherwise go on spoiling its reads at the deputies. Each owner gets a link for this client alone,
  * and bounds and ends the pauses as it does any client's. On the client's link's loop.
  */
 final class RelayedPauses {

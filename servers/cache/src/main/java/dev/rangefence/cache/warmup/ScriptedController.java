@@ -1,6 +1,6 @@
 package dev.rangefence.cache.warmup;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.Address;
@@ -28,7 +28,7 @@ final class ScriptedController {
   private static final Interval STAYING = new Interval(MOVING.getLast().last() + 1, Long.MAX_VALUE);
 
   private final List<Session> sessions = new ArrayList<>();
-  private final List<Claim> claims = new ArrayList<>();
+  private final List<Deed> deeds = new ArrayList<>();
   private Token lastToken = new Token(1);
   private int moves;
   private volatile RangeMap map = RangeMap.EMPTY;
@@ -44,9 +44,9 @@ final class ScriptedController {
 
   private void begin() {
     Session first = sessions.getFirst();
-    MOVING.forEach(interval -> claims.add(new Claim(interval, lastToken)));
-    first.grant(new Claim(STAYING, lastToken), true);
-    claims.forEach(claim -> first.grant(claim, true));
+    MOVING.forEach(interval -> deeds.add(new Deed(interval, lastToken)));
+    first.grant(new Deed(STAYING, lastToken), true);
+    deeds.forEach(deed -> first.grant(deed, true));
     show(Interval.ALL, first, sessions.stream().map(session -> session.server).toList());
     startMove();
   }
@@ -61,7 +61,7 @@ final class ScriptedController {
       case LeaseMessage.Released _ -> {
         source().assign(List.of(moving().interval()), List.of());
         lastToken = lastToken.next();
-        claims.set(moves % MOVING.size(), new Claim(moving().interval(), lastToken));
+        deeds.set(moves % MOVING.size(), new Deed(moving().interval(), lastToken));
         target().grant(moving(), false);
       }
       case LeaseMessage.Installed _ -> {
@@ -74,8 +74,8 @@ final class ScriptedController {
     }
   }
 
-  private Claim moving() {
-    return claims.get(moves % MOVING.size());
+  private Deed moving() {
+    return deeds.get(moves % MOVING.size());
   }
 
   private Session source() {
@@ -123,8 +123,8 @@ final class ScriptedController {
       }
     }
 
-    void grant(Claim claim, boolean fenced) {
-      assign(List.of(), List.of(new Grant(claim, 1, CacheServer.NOBODY, fenced)));
+    void grant(Deed deed, boolean fenced) {
+      assign(List.of(), List.of(new Grant(deed, 1, CacheServer.NOBODY, fenced)));
     }
 
     void assign(List<Interval> revoked, List<Grant> grants) {

@@ -2,7 +2,7 @@ package dev.rangefence.cache.owner;
 
 import static dev.rangefence.testkit.Races.require;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
@@ -21,7 +21,7 @@ final class FallbacksRacesTest {
     Races.explore(() -> {
       Fallbacks fallbacks =
           Races.shared(new Fallbacks(new Races.HeldLoop(), null, new Tenures(), () -> null));
-      Grant grant = new Grant(new Claim(RANGE, new Token(1)), 1, 1, true);
+      Grant grant = new Grant(new Deed(RANGE, new Token(1)), 1, 1, true);
       HeldRange range = new HeldRange(grant, new TokenUse(), 0);
       fallbacks.takeBack(range, SELF);
       Races.run(

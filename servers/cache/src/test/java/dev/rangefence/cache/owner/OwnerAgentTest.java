@@ -2,7 +2,7 @@ package dev.rangefence.cache.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Assigned;
@@ -108,8 +108,8 @@ class OwnerAgentTest {
 
   @Test
   void aTenureDoesNotBeginOnStoragesWordAboutOtherRanges() {
-    Claim low = new Claim(new Interval(Long.MIN_VALUE, 0), new Token(100));
-    Claim high = new Claim(new Interval(1, Long.MAX_VALUE), new Token(200));
+    Deed low = new Deed(new Interval(Long.MIN_VALUE, 0), new Token(100));
+    Deed high = new Deed(new Interval(1, Long.MAX_VALUE), new Token(200));
     tell(
         new Assigned(
             ++changes,
@@ -139,17 +139,11 @@ class OwnerAgentTest {
   void aLeaderThatStorageHasNotVouchedForBeginsNoTenureThatAnotherGuardHasOvertaken() {
     Grant low =
         new Grant(
-            new Claim(new Interval(Long.MIN_VALUE, 0), new Token(100)),
-            1,
-            CacheServer.NOBODY,
-            true);
+            new Deed(new Interval(Long.MIN_VALUE, 0), new Token(100)), 1, CacheServer.NOBODY, true);
     Grant high =
         new Grant(
-            new Claim(new Interval(1, Long.MAX_VALUE), new Token(200)),
-            1,
-            CacheServer.NOBODY,
-            true);
-    tell(new Assigned(++changes, List.of(high.claim().interval()), List.of(low)));
+            new Deed(new Interval(1, Long.MAX_VALUE), new Token(200)), 1, CacheServer.NOBODY, true);
+    tell(new Assigned(++changes, List.of(high.deed().interval()), List.of(low)));
     answers = false;
     server.pause();
     run(6);
@@ -157,7 +151,7 @@ class OwnerAgentTest {
     run(1);
     tell(new Assigned(++changes, List.of(), List.of(high)));
     Store other = storage.open(controller.loop());
-    controller.run(() -> other.install(high.claim().interval(), new Token(300), HolderId.NOBODY));
+    controller.run(() -> other.install(high.deed().interval(), new Token(300), HolderId.NOBODY));
 
     grants = List.of(low, high);
     vouched = false;
@@ -192,12 +186,12 @@ class OwnerAgentTest {
 
   @Test
   void aNewTenureServesOnlyOnceTheControllersHaveRecordedItsFence() {
-    tell(new LeaseMessage.Release(grant(100, true).claim()));
-    assertThat(heard).contains(new LeaseMessage.Released(List.of(grant(100, true).claim()), true));
+    tell(new LeaseMessage.Release(grant(100, true).deed()));
+    assertThat(heard).contains(new LeaseMessage.Released(List.of(grant(100, true).deed()), true));
 
     tell(new Assigned(++changes, List.of(), List.of(grant(200, false))));
     assertThat(storage.guard(POSITION)).isEqualTo(new Token(200));
-    assertThat(heard).contains(new LeaseMessage.Installed(List.of(grant(200, false).claim())));
+    assertThat(heard).contains(new LeaseMessage.Installed(List.of(grant(200, false).deed())));
     assertThat(serves()).isFalse();
 
     tell(new Assigned(++changes, List.of(), List.of(grant(200, true))));
@@ -286,7 +280,7 @@ class OwnerAgentTest {
   }
 
   private static Grant grant(long token, boolean fenced) {
-    return new Grant(new Claim(Interval.ALL, new Token(token)), 1, CacheServer.NOBODY, fenced);
+    return new Grant(new Deed(Interval.ALL, new Token(token)), 1, CacheServer.NOBODY, fenced);
   }
 
   /** A cache with nothing to recall or to finish. */

@@ -2,7 +2,7 @@ package dev.rangefence.controller.leader;
 
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.control.lease.Batch;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.state.Command;
@@ -44,9 +44,9 @@ final class Fencer implements GuardInstaller.Listener {
   private final ControllerState state;
   private final Leases leases;
   private final GuardInstaller installer;
-  private final Batch<Claim> fenced;
-  private final Batch<Claim> inGrace;
-  private final Batch<Claim> outranked;
+  private final Batch<Deed> fenced;
+  private final Batch<Deed> inGrace;
+  private final Batch<Deed> outranked;
   private Token highestInStorage = Token.NONE;
 
   /**
@@ -72,22 +72,22 @@ final class Fencer implements GuardInstaller.Listener {
       Leases leases,
       Store store,
       Function<Range, ReleaseWindow> windows,
-      BiConsumer<List<Claim>, Token> refresh) {
+      BiConsumer<List<Deed>, Token> refresh) {
     this.state = state;
     this.windows = windows;
     this.leases = leases;
     this.leaderTerm = leaderTerm;
     this.installer = new GuardInstaller(leaderTerm.loop(), store, this);
     this.fenced =
-        new Batch<>(leaderTerm.loop(), claims -> leaderTerm.commit(new Command.Fenced(claims)));
+        new Batch<>(leaderTerm.loop(), deeds -> leaderTerm.commit(new Command.Fenced(deeds)));
     this.inGrace =
         new Batch<>(
             leaderTerm.loop(),
-            claims ->
+            deeds ->
                 leaderTerm.after(
-                    LeaseMessage.FENCE_GRACE, () -> leaderTerm.commit(new Command.Fenced(claims))));
+                    LeaseMessage.FENCE_GRACE, () -> leaderTerm.commit(new Command.Fenced(deeds))));
     this.outranked =
-        new Batch<>(leaderTerm.loop(), claims -> refresh.accept(claims, highestInStorage));
+        new Batch<>(leaderTerm.loop(), deeds -> refresh.accept(deeds, highestInStorage));
     watch(List.copyOf(state.ranges().unfenced()), PATIENCE);
   }
 
@@ -166,24 +166,24 @@ final class Fencer implements GuardInstaller.Listener {
     if (Timer.NONE.equals(pending.get(range.first()))
         && state.ranges().at(range.first()).equals(range)
         && !state.doubts().touch(range.interval())) {
-      pending.put(range.first(), installer.install(range.claim(), state.holderIdOf(range))::cancel);
+      pending.put(range.first(), installer.install(range.deed(), state.holderIdOf(range))::cancel);
     }
   }
 
   @Override
-  public void installed(Claim claim, Token replaced) {
-    installed(claim);
+  public void installed(Deed deed, Token replaced) {
+    installed(deed);
   }
 
-  void installed(Claim claim) {
-    state.ranges().under(claim).forEach(this::callOff);
-    (needsGrace(claim) ? inGrace : fenced).add(claim);
+  void installed(Deed deed) {
+    state.ranges().under(deed).forEach(this::callOff);
+    (needsGrace(deed) ? inGrace : fenced).add(deed);
   }
 
-  private boolean needsGrace(Claim claim) {
+  private boolean needsGrace(Deed deed) {
     return vacated.isEmpty()
-        || !vacated.gaps(claim.interval()).isEmpty()
-        || vacated.spans(claim.interval()).stream().anyMatch(span -> !span.value().isOpen());
+        || !vacated.gaps(deed.interval()).isEmpty()
+        || vacated.spans(deed.interval()).stream().anyMatch(span -> !span.value().isOpen());
   }
 
   private void callOff(Range range) {
@@ -194,9 +194,9 @@ final class Fencer implements GuardInstaller.Listener {
   }
 
   @Override
-  public void outranked(Claim claim, Token above) {
+  public void outranked(Deed deed, Token above) {
     highestInStorage = highestInStorage.max(above);
-    outranked.add(claim);
+    outranked.add(deed);
   }
 
   void close() {

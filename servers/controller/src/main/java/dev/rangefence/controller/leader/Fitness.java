@@ -26,10 +26,10 @@ import java.util.function.IntPredicate;
  *
  * <p>A server is cut off from storage if it says so while the leader's own probes of the same
  * position succeed. That is judged group by group, so a stopped group hides nothing. It is cut off
- * from its clients if those that have not heard it for a second send more reads to its backups than
- * it gets itself, or if it says that its links are slow. Any complaint is enough while the leader
- * cannot dial its port. If either seems true of most servers, the fault is elsewhere, and nothing
- * is done.
+ * from its clients if those that have not heard it for a second send more reads to its deputies
+ * than it gets itself, or if it says that its links are slow. Any complaint is enough while the
+ * leader cannot dial its port. If either seems true of most servers, the fault is elsewhere, and
+ * nothing is done.
  *
  * <p>Overload is not silence. A server that is refusing requests is being reached. While most
  * others refuse some too, it is only as late as they are, and its ranges would add to their load.

@@ -2,7 +2,7 @@ package dev.rangefence.controller.leader;
 
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.admin.AdminMessage.NotYet;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Renew;
 import dev.rangefence.controller.ControllerSettings;
@@ -45,7 +45,7 @@ public final class Leader {
   final Store store;
   final Leases leases;
   final MapFeed mapFeed;
-  final StorageMarker marker;
+  final Stakes stakes;
   final Opening opening;
   final Upgrades upgrades;
   final Fencer fencer;
@@ -66,7 +66,7 @@ public final class Leader {
   private boolean renumbering;
 
   /** Owners ask for a fresh token once in a session, and these have to wait for theirs (I7). */
-  private final Set<Claim> unrefreshed = new LinkedHashSet<>();
+  private final Set<Deed> unrefreshed = new LinkedHashSet<>();
 
   private final AdminRequests adminRequests;
   private final Set<Link<LeaseMessage>> links = new LinkedHashSet<>();
@@ -102,10 +102,10 @@ public final class Leader {
     }
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
-    this.marker = new StorageMarker(leaderTerm, state, store);
+    this.stakes = new Stakes(leaderTerm, state, store);
     this.opening = new Opening(leaderTerm, state, leases, store);
     this.upgrades = new Upgrades(leaderTerm, state, leases);
-    this.mover = new Mover(leaderTerm, state, leases, marker);
+    this.mover = new Mover(leaderTerm, state, leases, stakes);
     this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
     this.frontedPrefix = new FrontedPrefix(leaderTerm, state, leases);
     this.fitness = new Fitness(leaderTerm, state, leases, store, new PortChecks(network, loop));
@@ -134,7 +134,7 @@ public final class Leader {
       leaderTerm.every(Sharder.ROUND, new Sharder(this)::round);
       spreader.start();
     });
-    marker.start();
+    stakes.start();
     new DoubtWatch(leaderTerm, state, leases, store).start();
   }
 
@@ -157,8 +157,8 @@ public final class Leader {
    * hide that these controllers are old, so storage is asked first. Owners ask again in a new
    * session.
    */
-  void refresh(List<Claim> claims, Token above) {
-    Command command = new Command.Refresh(claims, above);
+  void refresh(List<Deed> deeds, Token above) {
+    Command command = new Command.Refresh(deeds, above);
     if (above.isAbove(state.lastToken())) {
       afterNextLook.accept(() -> leaderTerm.commit(command));
     } else {
@@ -224,7 +224,7 @@ public final class Leader {
     loads.onApplied(effects);
     fencer.onApplied(effects);
     mover.onApplied(effects);
-    marker.onApplied(effects);
+    stakes.onApplied(effects);
     unrefreshed.addAll(effects.unrefreshed);
     if (!effects.trusted.isEmpty() && !unrefreshed.isEmpty()) {
       refresh(List.copyOf(unrefreshed), Token.NONE);
@@ -280,7 +280,7 @@ public final class Leader {
   public void close() {
     leaderTerm.end();
     fencer.close();
-    marker.close();
+    stakes.close();
     if (history != null) {
       history.close();
     }

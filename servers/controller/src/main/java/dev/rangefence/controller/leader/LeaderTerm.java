@@ -5,7 +5,7 @@ import dev.rangefence.controller.state.Command;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
@@ -55,8 +55,8 @@ public final class LeaderTerm {
   }
 
   LeaseMessage.LogEntry applied() {
-    LogPosition position = replica.position();
-    return new LeaseMessage.LogEntry(position.term(), position.index());
+    LogPoint point = replica.point();
+    return new LeaseMessage.LogEntry(point.term(), point.index());
   }
 
   public Loop loop() {

@@ -57,16 +57,16 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       case Renew renew -> onRenew(call, from, renew);
       case Prefetched prefetched -> leader.mover.onPrefetched(from, prefetched.interval());
       case Released released ->
-          released.claims().forEach(claim -> leader.mover.onReleased(claim, released.prompted()));
+          released.deeds().forEach(deed -> leader.mover.onReleased(deed, released.prompted()));
       case Installed installed ->
           installed
-              .claims()
-              .forEach(claim -> {
-                leader.mover.onInstalled(claim);
-                leader.fencer.installed(claim);
+              .deeds()
+              .forEach(deed -> {
+                leader.mover.onInstalled(deed);
+                leader.fencer.installed(deed);
               });
-      case LeaseMessage.Serving serving -> serving.claims().forEach(leader.mover::onServing);
-      case WantTokens want -> leader.refresh(want.claims(), want.above());
+      case LeaseMessage.Serving serving -> serving.deeds().forEach(leader.mover::onServing);
+      case WantTokens want -> leader.refresh(want.deeds(), want.above());
       case LeaseMessage.Acknowledged report -> {
         // Servers repeat it after each ruling, so a leader that cannot rule yet may drop it.
         if (leader.history != null) {

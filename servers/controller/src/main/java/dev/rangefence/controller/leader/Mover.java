@@ -3,7 +3,7 @@ package dev.rangefence.controller.leader;
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.lease.Batch;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.LeaseMessage.Prefetch;
 import dev.rangefence.control.lease.LeaseMessage.Release;
 import dev.rangefence.controller.state.Command;
@@ -86,15 +86,15 @@ final class Mover {
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Leases leases;
-  private final StorageMarker marker;
+  private final Stakes stakes;
   private final Batch<Handover> handovers;
   private final Map<Long, Move> moves = new TreeMap<>();
 
   /** A position in each range that a submitted split or merge is about to change. */
   private final List<Long> reshaping = new ArrayList<>();
 
-  Mover(LeaderTerm leaderTerm, ControllerState state, Leases leases, StorageMarker marker) {
-    this.marker = marker;
+  Mover(LeaderTerm leaderTerm, ControllerState state, Leases leases, Stakes stakes) {
+    this.stakes = stakes;
     this.leaderTerm = leaderTerm;
     this.state = state;
     this.leases = leases;
@@ -149,7 +149,7 @@ final class Mover {
     countArriving(move, 1);
     ServerRecord owner = leases.get(range.owner());
     if (owner == null) {
-      grant(move, range.claim());
+      grant(move, range.deed());
     } else if (target != null && leases.isPresent(owner)) {
       move.stage = Stage.PREFETCHING;
       target.send(new Prefetch(range.interval(), owner.server, patience));
@@ -182,33 +182,33 @@ final class Mover {
         : ReleaseWindow.CLOSED;
   }
 
-  void onReleased(Claim claim, boolean prompted) {
-    Move move = under(claim);
+  void onReleased(Deed deed, boolean prompted) {
+    Move move = under(deed);
     if (move != null) {
       move.window = prompted && move.sinceAsked != null ? move.sinceAsked : ReleaseWindow.CLOSED;
-      grant(move, claim);
+      grant(move, deed);
     } else {
-      handovers.add(new Handover(claim, NOBODY));
+      handovers.add(new Handover(deed, NOBODY));
     }
   }
 
-  void onInstalled(Claim claim) {
-    Move move = under(claim);
+  void onInstalled(Deed deed) {
+    Move move = under(deed);
     if (move != null) {
       move.installedByTarget = true;
     }
   }
 
-  void onServing(Claim claim) {
-    Move move = under(claim);
+  void onServing(Deed deed) {
+    Move move = under(deed);
     if (move != null && move.stage == Stage.STARTING) {
       finish(move, true);
     }
   }
 
-  private @Nullable Move under(Claim claim) {
-    Move move = moves.get(claim.interval().first());
-    return move != null && claim.equals(new Claim(move.interval, move.token)) ? move : null;
+  private @Nullable Move under(Deed deed) {
+    Move move = moves.get(deed.interval().first());
+    return move != null && deed.equals(new Deed(move.interval, move.token)) ? move : null;
   }
 
   void onApplied(Effects effects) {
@@ -241,7 +241,7 @@ final class Mover {
         finish(move, true);
       }
     } else if (range.owner() == NOBODY && move.stage != Stage.GRANTING) {
-      grant(move, range.claim());
+      grant(move, range.deed());
     } else if (range.owner() != move.from || range.owner() == NOBODY) {
       finish(move, false);
     } else if (move.stage != Stage.PREFETCHING) {
@@ -253,9 +253,9 @@ final class Mover {
   private void askRelease(Move move) {
     move.stage = Stage.RELEASING;
     Range range = state.ranges().at(move.interval.first());
-    if (marker.outranks(range) && !state.doubts().touch(range.interval())) {
+    if (stakes.outranks(range) && !state.doubts().touch(range.interval())) {
       // The release is asked for once the owner has a token that guards the whole range (M6).
-      leaderTerm.commit(new Command.Refresh(List.of(range.claim()), Token.NONE));
+      leaderTerm.commit(new Command.Refresh(List.of(range.deed()), Token.NONE));
       return;
     }
     if (move.sinceAsked == null) {
@@ -263,16 +263,16 @@ final class Mover {
     }
     ServerRecord owner = leases.get(move.from);
     if (owner != null) {
-      owner.send(new Release(new Claim(move.interval, move.token)));
+      owner.send(new Release(new Deed(move.interval, move.token)));
     }
   }
 
-  private void grant(Move move, Claim claim) {
+  private void grant(Move move, Deed deed) {
     move.stage = Stage.GRANTING;
     ServerRecord target = leases.get(move.to);
     // A grant to a server that has died would keep the range out of use for a whole term.
     boolean present = target != null && leases.isPresent(target);
-    handovers.add(new Handover(claim, present ? move.to : NOBODY));
+    handovers.add(new Handover(deed, present ? move.to : NOBODY));
   }
 
   private void check(Move move) {

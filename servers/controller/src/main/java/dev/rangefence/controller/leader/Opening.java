@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Opens a closed cluster once a loader's mark in storage says so, and tells the servers (I9).
+ * Opens a closed cluster once a loader's banner in storage says so, and tells the servers (I9).
  *
  * <p>A server takes a loader's writes until it hears that the cluster is open. So no server may be
  * granted a range without that news, once another may have acted on it. Hence the news goes out
@@ -36,13 +36,13 @@ final class Opening {
     this.closed = state.closed();
   }
 
-  /** Runs {@code task} once the log is known not to lag behind storage's marks. */
+  /** Runs {@code task} once the log is known not to lag behind storage's banners. */
   void whenConfirmed(Runnable task) {
     if (!state.closed()) {
       task.run();
       return;
     }
-    followMarks()
+    followBanners()
         .whenComplete((_, failure) -> {
           if (failure == null) {
             task.run();
@@ -57,7 +57,7 @@ final class Opening {
     if (!state.closed()) {
       return completedFuture(spread());
     }
-    return followMarks()
+    return followBanners()
         .handle((_, failure) -> {
           if (failure != null) {
             return new NotYet("storage does not answer the controllers", false);
@@ -68,7 +68,7 @@ final class Opening {
         });
   }
 
-  private CompletableFuture<?> followMarks() {
+  private CompletableFuture<?> followBanners() {
     return StoredLoad.read(store)
         .handleAsync(
             (load, failure) -> {

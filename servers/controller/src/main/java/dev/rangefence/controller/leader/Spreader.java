@@ -199,7 +199,7 @@ final class Spreader {
           break;
         } else if (leader.mover.isIdle(range) && !leader.state.doubts().touch(range.interval())) {
           long heir = heirOf(range).server.id();
-          grants.add(new Handover(range.claim(), heir));
+          grants.add(new Handover(range.deed(), heir));
           adjust(heir, range.interval().share());
         }
       }
@@ -208,12 +208,12 @@ final class Spreader {
       }
     }
 
-    /** A dead owner's backup has been reading the range since (C2), and so has its hot entries. */
+    /** A dead owner's deputy has been reading the range since (C2), and so has its hot entries. */
     private Outlook heirOf(Range range) {
       Outlook least = takers.first();
-      CacheServer backup =
-          range.shownOwner() == NOBODY ? null : leader.state.maps().map().backupAt(range.first());
-      Outlook heir = backup == null ? null : outlooks.get(backup.id());
+      CacheServer deputy =
+          range.shownOwner() == NOBODY ? null : leader.state.maps().map().deputyAt(range.first());
+      Outlook heir = deputy == null ? null : outlooks.get(deputy.id());
       double excess = leader.state.holder(range.shownOwner()) == null ? HEIRS_EXCESS : UNEVEN;
       return heir != null
               && takers.contains(heir)

@@ -6,19 +6,19 @@ import dev.rangefence.store.Stored;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** How far a loader has got, by its marks in storage (I9). */
+/** How far a loader has got, by its banners in storage (I9). */
 public enum StoredLoad {
   NONE,
   BEGUN,
   OPENED;
 
-  /** One mark shows that the cluster has opened. Any other answer needs them all. */
+  /** One banner shows that the cluster has opened. Any other answer needs them all. */
   public static CompletableFuture<StoredLoad> read(Store store) {
     CompletableFuture<StoredLoad> found = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> written =
-        Loading.MARKS.stream()
+        Loading.BANNERS.stream()
             .map(store::read)
-            .map(mark -> mark.thenApply(it -> note(it, found)))
+            .map(banner -> banner.thenApply(it -> note(it, found)))
             .toList();
     CompletableFuture.allOf(written.toArray(CompletableFuture[]::new))
         .whenComplete((_, failure) -> {
@@ -31,10 +31,10 @@ public enum StoredLoad {
     return found;
   }
 
-  private static boolean note(Stored mark, CompletableFuture<StoredLoad> found) {
-    if (Loading.opens(mark.value())) {
+  private static boolean note(Stored banner, CompletableFuture<StoredLoad> found) {
+    if (Loading.opens(banner.value())) {
       found.complete(OPENED);
     }
-    return mark.value() != null;
+    return banner.value() != null;
   }
 }

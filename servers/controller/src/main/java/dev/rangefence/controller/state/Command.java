@@ -1,6 +1,6 @@
 package dev.rangefence.controller.state;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
@@ -59,15 +59,15 @@ public sealed interface Command {
 
   /** Frees released ranges and ends leases, in one step. It is only read, from old logs. */
   @Tag(22)
-  record Distrust(List<Long> leases, List<Claim> released) implements Command {}
+  record Distrust(List<Long> leases, List<Deed> released) implements Command {}
 
   /** Records that guards are in, which is when the map shows new owners (L7). */
   @Tag(6)
-  record Fenced(List<Claim> claims) implements Command {}
+  record Fenced(List<Deed> deeds) implements Command {}
 
   /** Gives ranges fresh tokens, higher than {@code above}, and leaves their tenures alone. */
   @Tag(7)
-  record Refresh(List<Claim> claims, Token above) implements Command {}
+  record Refresh(List<Deed> deeds, Token above) implements Command {}
 
   @Tag(8)
   record Split(long position) implements Command {}
@@ -152,5 +152,5 @@ public sealed interface Command {
   record ReserveFronted() implements Command {}
 
   /** If lease {@code to} has ended or is drained by then, the range goes to nobody. */
-  record Handover(Claim claim, long to) {}
+  record Handover(Deed deed, long to) {}
 }

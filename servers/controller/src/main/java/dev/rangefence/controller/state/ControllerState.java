@@ -2,7 +2,7 @@ package dev.rangefence.controller.state;
 
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.LeaseMessage.Assigned;
 import dev.rangefence.control.lease.MapHistory;
@@ -210,7 +210,7 @@ public final class ControllerState {
   /** {@code range} as its owner is told of it. It cannot fall back to an ended lease (M7). */
   public Grant grantOf(Range range) {
     long shown = holder(range.shownOwner()) == null ? NOBODY : range.shownOwner();
-    return new Grant(range.claim(), range.firstEpoch(), shown, range.isFenced());
+    return new Grant(range.deed(), range.firstEpoch(), shown, range.isFenced());
   }
 
   /** The server of a lease that a range names, whether or not it has ended. */
@@ -295,12 +295,12 @@ public final class ControllerState {
       case Command.TransferOfFormat1(List<Handover> handovers) -> handovers.forEach(this::transfer);
       case Command.Transfer(List<Handover> handovers) -> transfer(handovers);
       case Command.Moved(Handover handover, Token token) -> move(handover, token);
-      case Command.Distrust(List<Long> leases, List<Claim> released) -> {
-        transfer(released.stream().map(claim -> new Handover(claim, NOBODY)).toList());
+      case Command.Distrust(List<Long> leases, List<Deed> released) -> {
+        transfer(released.stream().map(deed -> new Handover(deed, NOBODY)).toList());
         leases.forEach(this::expire);
       }
       case Command.Fenced fenced ->
-          fenced.claims().forEach(claim -> ranges.under(claim).forEach(this::fence));
+          fenced.deeds().forEach(deed -> ranges.under(deed).forEach(this::fence));
       case Command.Refresh refresh -> refresh(refresh);
       case Command.Split split -> split(split.position());
       case Command.Merge merge -> merge(merge.position());
@@ -443,9 +443,9 @@ public final class ControllerState {
   }
 
   private void move(Handover handover, Token token) {
-    Range range = ranges.at(handover.claim().interval().first());
+    Range range = ranges.at(handover.deed().interval().first());
     long to = targetOf(handover);
-    if (range.claim().equals(handover.claim())
+    if (range.deed().equals(handover.deed())
         && range.isFenced()
         && to != NOBODY
         && token.equals(lastToken.next())) {
@@ -468,7 +468,7 @@ public final class ControllerState {
 
   private void transfer(Handover handover) {
     long to = targetOf(handover);
-    ranges.under(handover.claim()).forEach(range -> grant(range, to));
+    ranges.under(handover.deed()).forEach(range -> grant(range, to));
   }
 
   private void grant(Range range, long to) {
@@ -505,8 +505,8 @@ public final class ControllerState {
 
   private void refresh(Command.Refresh refresh) {
     lastToken = lastToken.max(refresh.above());
-    refresh.claims().stream()
-        .flatMap(claim -> ranges.under(claim).stream())
+    refresh.deeds().stream()
+        .flatMap(deed -> ranges.under(deed).stream())
         .distinct()
         .toList()
         .forEach(this::refresh);
@@ -514,7 +514,7 @@ public final class ControllerState {
 
   private void refresh(Range range) {
     if (doubts.touch(range.interval())) {
-      effects.unrefreshed.add(range.claim());
+      effects.unrefreshed.add(range.deed());
     } else {
       replace(range, range.refreshed(issueToken()));
     }

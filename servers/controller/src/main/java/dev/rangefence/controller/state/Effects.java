@@ -1,6 +1,6 @@
 package dev.rangefence.controller.state;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.LeaseMessage.Assigned;
 import dev.rangefence.core.Interval;
 import dev.rangefence.protocol.map.CacheServer;
@@ -35,7 +35,7 @@ public final class Effects {
   public final List<Interval> trusted = new ArrayList<>();
 
   /** The ranges that did not get the fresh tokens that were asked for, since they are in doubt. */
-  public final List<Claim> unrefreshed = new ArrayList<>();
+  public final List<Deed> unrefreshed = new ArrayList<>();
 
   public final List<CacheServer> joined = new ArrayList<>();
   public final List<Long> ended = new ArrayList<>();

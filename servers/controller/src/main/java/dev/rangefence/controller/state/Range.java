@@ -1,6 +1,6 @@
 package dev.rangefence.controller.state;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
@@ -30,8 +30,8 @@ public record Range(
     return token.equals(shownToken);
   }
 
-  public Claim claim() {
-    return new Claim(interval, token);
+  public Deed deed() {
+    return new Deed(interval, token);
   }
 
   Range grantedTo(long lease, Token fresh, long epoch) {

@@ -1,6 +1,6 @@
 package dev.rangefence.controller.state;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.Invariant;
 import java.util.ArrayList;
@@ -89,18 +89,15 @@ public final class RangeTable {
         all.subMap(at(interval.first()).first(), true, interval.last(), true).values());
   }
 
-  /** The ranges for which {@code claim} still stands: more than one if its range was split. */
-  public List<Range> under(Claim claim) {
-    Range whole = all.get(claim.interval().first());
-    if (whole != null && whole.interval().equals(claim.interval())) {
-      return whole.token().equals(claim.token()) ? List.of(whole) : List.of();
+  /** The ranges for which {@code deed} still stands: more than one if its range was split. */
+  public List<Range> under(Deed deed) {
+    Range whole = all.get(deed.interval().first());
+    if (whole != null && whole.interval().equals(deed.interval())) {
+      return whole.token().equals(deed.token()) ? List.of(whole) : List.of();
     }
-    return all
-        .subMap(claim.interval().first(), true, claim.interval().last(), true)
-        .values()
-        .stream()
-        .filter(range -> range.token().equals(claim.token()))
-        .filter(range -> claim.interval().contains(range.interval()))
+    return all.subMap(deed.interval().first(), true, deed.interval().last(), true).values().stream()
+        .filter(range -> range.token().equals(deed.token()))
+        .filter(range -> deed.interval().contains(range.interval()))
         .toList();
   }
 

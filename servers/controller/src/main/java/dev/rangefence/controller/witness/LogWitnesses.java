@@ -1,15 +1,15 @@
 package dev.rangefence.controller.witness;
 
 import dev.rangefence.core.time.Clock;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Witnesses;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Holds a starting controller back while a voter is missing and some other node remembers more of
- * the log than those who are present (G9). Storage nodes keep a position on disk, and show it to
- * every controller. Cache servers keep one in memory, and greet each in turn while none leads.
+ * the log than those who are present (G9). Storage nodes keep a point on disk, and show it to every
+ * controller. Cache servers keep one in memory, and greet each in turn while none leads.
  *
  * <p>No safety rests on this, since storage vouches for each leader: see {@link StorageWitness}.
  * But a leader that is elected from a rolled-back log overwrites the missing voter's, and the
@@ -23,7 +23,7 @@ public final class LogWitnesses implements Witnesses {
 
   private final Clock clock;
   private final long startNanos;
-  private LogPosition furthest = LogPosition.START;
+  private LogPoint furthest = LogPoint.START;
   private long heardNanos;
 
   public LogWitnesses(Clock clock) {
@@ -32,9 +32,9 @@ public final class LogWitnesses implements Witnesses {
   }
 
   /** Takes what one node remembers. */
-  public synchronized void hear(LogPosition position) {
-    if (position.reaches(remembered())) {
-      furthest = position;
+  public synchronized void hear(LogPoint point) {
+    if (point.reaches(remembered())) {
+      furthest = point;
       heardNanos = clock.nanos();
     }
   }
@@ -44,12 +44,12 @@ public final class LogWitnesses implements Witnesses {
     if (question.occasion() != Occasion.UNVOUCHED) {
       return Witnesses.NONE.ask(question);
     }
-    return remembered().equals(LogPosition.START) && clock.nanos() - startNanos < LISTENING_NANOS
+    return remembered().equals(LogPoint.START) && clock.nanos() - startNanos < LISTENING_NANOS
         ? CompletableFuture.failedFuture(new IllegalStateException("listening for the other nodes"))
         : CompletableFuture.completedFuture(new Answer(remembered(), 0));
   }
 
-  private LogPosition remembered() {
-    return clock.nanos() - heardNanos < MEMORY_NANOS ? furthest : LogPosition.START;
+  private LogPoint remembered() {
+    return clock.nanos() - heardNanos < MEMORY_NANOS ? furthest : LogPoint.START;
   }
 }

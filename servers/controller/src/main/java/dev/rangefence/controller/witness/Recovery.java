@@ -1,7 +1,7 @@
 package dev.rangefence.controller.witness;
 
 import dev.rangefence.control.admin.Loading;
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.LeaderTerm;
@@ -43,7 +43,7 @@ final class Recovery implements GuardInstaller.Listener {
   private final LeaderTerm leaderTerm;
   private final Store store;
   private final Token fence;
-  private final boolean closedUnlessMarked;
+  private final boolean closedWithoutBanners;
   private final DatabaseCheck check;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private GuardInstaller.@Nullable Install install;
@@ -53,9 +53,9 @@ final class Recovery implements GuardInstaller.Listener {
       LeaderTerm leaderTerm,
       Store store,
       Token fence,
-      boolean closedUnlessMarked,
+      boolean closedWithoutBanners,
       DatabaseCheck check) {
-    this.closedUnlessMarked = closedUnlessMarked;
+    this.closedWithoutBanners = closedWithoutBanners;
     this.check = check;
     this.leaderTerm = leaderTerm;
     this.store = store;
@@ -110,11 +110,11 @@ final class Recovery implements GuardInstaller.Listener {
   private void fence() {
     install =
         new GuardInstaller(leaderTerm.loop(), store, this)
-            .install(new Claim(Interval.ALL, fence), HolderId.NOBODY);
+            .install(new Deed(Interval.ALL, fence), HolderId.NOBODY);
   }
 
   @Override
-  public void installed(Claim claim, Token replaced) {
+  public void installed(Deed deed, Token replaced) {
     progress = "waiting " + WAIT.toSeconds() + " s for every earlier lease to end";
     if (store instanceof RestorableStore database) {
       // A copy with the same admission lacks the fence, so no later leader takes it for this one.
@@ -131,9 +131,9 @@ final class Recovery implements GuardInstaller.Listener {
   /** A server of release 0.3 must get no lease, since it would find no fronted row. */
   private CompletableFuture<?> noteFronting() {
     return store
-        .read(Fronted.MARK)
-        .thenCompose(mark ->
-            mark.value() == null
+        .read(Fronted.RESERVATION)
+        .thenCompose(reservation ->
+            reservation.value() == null
                 ? CompletableFuture.completedFuture(null)
                 : leaderTerm.commit(new Command.ReserveFronted()));
   }
@@ -141,28 +141,29 @@ final class Recovery implements GuardInstaller.Listener {
   private CompletableFuture<Void> noteLoad() {
     return StoredLoad.read(store)
         .thenCompose(load ->
-            load == StoredLoad.BEGUN || (load == StoredLoad.NONE && closedUnlessMarked)
+            load == StoredLoad.BEGUN || (load == StoredLoad.NONE && closedWithoutBanners)
                 ? leaderTerm.commit(new Command.SetClosed(true)).thenCompose(_ -> voidReadBacks())
                 : CompletableFuture.completedFuture(null));
   }
 
   /**
    * Storage may have given up keys that a loader has already read back. That run opens the cluster
-   * on condition of the marks' versions, so each mark that is left gets a new one.
+   * on condition of the banners' versions, so each banner that is left gets a new one.
    */
   private CompletableFuture<Void> voidReadBacks() {
     return CompletableFuture.allOf(
-        Loading.MARKS.stream()
-            .map(mark -> store.read(mark).thenCompose(stored -> rewrite(mark, stored.value())))
+        Loading.BANNERS.stream()
+            .map(
+                banner -> store.read(banner).thenCompose(stored -> rewrite(banner, stored.value())))
             .toArray(CompletableFuture[]::new));
   }
 
-  private CompletableFuture<Void> rewrite(Key mark, @Nullable Bytes value) {
+  private CompletableFuture<Void> rewrite(Key banner, @Nullable Bytes value) {
     if (value == null) {
       return CompletableFuture.completedFuture(null);
     }
     return store
-        .write(Write.of(mark, Version.of(fence, 1), value))
+        .write(Write.of(banner, Version.of(fence, 1), value))
         .thenAccept(result -> {
           if (!(result instanceof WriteResult.Applied)) {
             throw new IllegalStateException("storage did not take a write: " + result);
@@ -171,7 +172,7 @@ final class Recovery implements GuardInstaller.Listener {
   }
 
   @Override
-  public void outranked(Claim claim, Token above) {
+  public void outranked(Deed deed, Token above) {
     done.completeExceptionally(
         new IllegalStateException("other controllers are still issuing tokens"));
   }

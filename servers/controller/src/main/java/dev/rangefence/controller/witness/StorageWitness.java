@@ -506,8 +506,8 @@ public final class StorageWitness {
     Token fence = leapFrom(highest);
     databaseCheck.hear(state.database().mark());
     boolean begun = state.hasBegun();
-    boolean closedUnlessMarked = !begun && highest.value() >= CLOSED_TOKENS;
-    Recovery running = new Recovery(leaderTerm, store, fence, closedUnlessMarked, databaseCheck);
+    boolean closedWithoutBanners = !begun && highest.value() >= CLOSED_TOKENS;
+    Recovery running = new Recovery(leaderTerm, store, fence, closedWithoutBanners, databaseCheck);
     recovery = running;
     int ranges = begun ? state.targetRanges() : settings.ranges();
     boolean sharder = begun ? state.sharderOn() : settings.sharder();

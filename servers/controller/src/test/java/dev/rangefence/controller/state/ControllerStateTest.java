@@ -2,7 +2,7 @@ package dev.rangefence.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.controller.state.ControllerState.Image;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
@@ -21,16 +21,16 @@ class ControllerStateTest {
   private static final List<Long> POSITIONS =
       Interval.ALL.divide(6).stream().map(Interval::first).toList();
 
-  /** Commands come in any order, with claims from any time in the past. */
+  /** Commands come in any order, with deeds from any time in the past. */
   @Property(tries = 100)
   void staysConsistentAndIsRestoredExactly(@ForAll long seed) {
     Random random = new Random(seed);
     ControllerState ledger = new ControllerState(Image.EMPTY);
     ledger.apply(new Command.Begin(3, true));
-    List<Claim> claims = new ArrayList<>();
+    List<Deed> deeds = new ArrayList<>();
     for (int i = 0; i < 150; i++) {
-      claims.add(ledger.ranges().at(anyOf(POSITIONS, random)).claim());
-      Command command = anyCommand(random, claims, ledger.image().lastLease());
+      deeds.add(ledger.ranges().at(anyOf(POSITIONS, random)).deed());
+      Command command = anyCommand(random, deeds, ledger.image().lastLease());
       Image before = ledger.image();
       ControllerState restored =
           new ControllerState(
@@ -67,20 +67,20 @@ class ControllerStateTest {
     assertThat(ledger.maps().map().ownerAt(position)).isEqualTo(ledger.server(range.shownOwner()));
   }
 
-  private static Command anyCommand(Random random, List<Claim> claims, long lastLease) {
+  private static Command anyCommand(Random random, List<Deed> deeds, long lastLease) {
     long lease = lastLease - random.nextInt(4);
-    Claim claim = random.nextBoolean() ? claims.getLast() : anyOf(claims, random);
+    Deed deed = random.nextBoolean() ? deeds.getLast() : anyOf(deeds, random);
     return switch (random.nextInt(12)) {
       case 0 ->
           new Command.Join("cache", Address.loopback(1), "", random.nextInt(3), Duration.ZERO);
       case 1 -> new Command.Expire(lease);
       case 2 -> new Command.Retire(lease);
       case 3 -> new Command.Drain(lease, random.nextBoolean());
-      case 4 -> new Command.Refresh(List.of(claim, claims.getLast()), Token.NONE);
+      case 4 -> new Command.Refresh(List.of(deed, deeds.getLast()), Token.NONE);
       case 5 -> new Command.Split(anyOf(POSITIONS, random));
       case 6 -> new Command.Merge(anyOf(POSITIONS, random));
-      case 7, 8 -> new Command.Transfer(List.of(new Command.Handover(claim, lease)));
-      default -> new Command.Fenced(List.of(claim, claims.getLast()));
+      case 7, 8 -> new Command.Transfer(List.of(new Command.Handover(deed, lease)));
+      default -> new Command.Fenced(List.of(deed, deeds.getLast()));
     };
   }
 

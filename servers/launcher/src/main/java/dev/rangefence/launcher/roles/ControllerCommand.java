@@ -89,7 +89,7 @@ public final class ControllerCommand extends MemberCommand {
         PlacementSettings.defaults().withInitialNodes(initialStorage).withGoneAfter(goneAfter);
     return process -> {
       Host host = process.host();
-      Path state = process.claim(folder);
+      Path state = process.occupy(folder);
       StatusPage.serve(process.http(), host);
       if (store.isDatabase()) {
         host.server()

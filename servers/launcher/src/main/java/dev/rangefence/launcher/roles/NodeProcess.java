@@ -67,8 +67,8 @@ final class NodeProcess {
   }
 
   /** Locks {@code folder} for this process, and returns where in it the role keeps its data. */
-  Path claim(Path folder) {
-    folders.add(DataFolder.claim(folder, host.identity()));
+  Path occupy(Path folder) {
+    folders.add(DataFolder.occupy(folder, host.identity()));
     folders.getLast().keepIdOf(host.network().affiliation());
     monitoring.watchDisk(folder);
     return folders.getLast().contents();

@@ -50,7 +50,7 @@ public final class StorageCommand extends MemberCommand {
     MachineMemory.require(
         "a storage node", "--block-cache", cacheBytes, bytes -> bytes + LEAST_BYTES);
     HeapLimit.aimFor(HEAP_BYTES);
-    return process -> StorageNode.start(process.host(), settings(process.claim(folder)));
+    return process -> StorageNode.start(process.host(), settings(process.occupy(folder)));
   }
 
   private StorageSettings settings(Path folder) {

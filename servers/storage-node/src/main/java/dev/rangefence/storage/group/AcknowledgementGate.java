@@ -2,10 +2,10 @@ package dev.rangefence.storage.group;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.storage.group.PlacementQueries.Saving;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * Holds back a leader's acknowledgements until no single rollback could hide them (G11): until the
- * entry is on every voter, or the controllers have committed its position.
+ * entry is on every voter, or the controllers have committed its point.
  *
  * <p>An entry on two disks of three is lost unnoticed if one of the two is rolled back, the other
  * is down, and all who knew of it have crashed. The third voter is nearly always a moment behind,
@@ -29,14 +29,14 @@ final class AcknowledgementGate {
   private static final long TROUBLE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
 
-  private record Held(GroupMark position, long sinceNanos, CompletableFuture<Boolean> released) {}
+  private record Held(GroupPoint point, long sinceNanos, CompletableFuture<Boolean> released) {}
 
   private final int group;
   private final Loop loop;
   private final Replica<?, ?> replica;
   private final PlacementQueries placement;
-  private final MarkRelay relay;
-  private final Consumer<GroupMark> onRecord;
+  private final PointRelay relay;
+  private final Consumer<GroupPoint> onRecord;
   private final Deque<Held> held = new ArrayDeque<>();
   private long graceNanos;
   private boolean watching;
@@ -50,8 +50,8 @@ final class AcknowledgementGate {
       Loop loop,
       Replica<?, ?> replica,
       PlacementQueries placement,
-      MarkRelay relay,
-      Consumer<GroupMark> onRecord) {
+      PointRelay relay,
+      Consumer<GroupPoint> onRecord) {
     this.onRecord = onRecord;
     this.group = group;
     this.loop = loop;
@@ -70,7 +70,7 @@ final class AcknowledgementGate {
   CompletableFuture<Boolean> pass(long commitNanos) {
     graceNanos = Math.clamp(commitNanos, LEAST_GRACE_NANOS, MOST_GRACE_NANOS);
     Held entry =
-        new Held(Group.positionOf(group, replica), loop.clock().nanos(), new CompletableFuture<>());
+        new Held(Group.pointOf(group, replica), loop.clock().nanos(), new CompletableFuture<>());
     held.add(entry);
     advance();
     return entry.released();
@@ -94,13 +94,13 @@ final class AcknowledgementGate {
       return;
     }
     if (!watching) {
-      watch(held.element().position());
+      watch(held.element().point());
     } else if (voterLags) {
-      save(held.getLast().position());
+      save(held.getLast().point());
     }
   }
 
-  private void watch(GroupMark position) {
+  private void watch(GroupPoint point) {
     watching = true;
     voterLags = false;
     Timer grace =
@@ -111,21 +111,21 @@ final class AcknowledgementGate {
               advance();
             });
     replica
-        .onEveryVoter(new LogPosition(position.term(), position.index()))
+        .onEveryVoter(new LogPoint(point.term(), point.index()))
         .thenRun(() -> {
           grace.cancel();
           watching = false;
-          release(position, true);
+          release(point, true);
           advance();
         });
   }
 
-  private void save(GroupMark position) {
+  private void save(GroupPoint point) {
     if (cutOff) {
       relay.save(
-          position,
+          point,
           () -> {
-            release(position, true);
+            release(point, true);
             advance();
           });
     }
@@ -134,13 +134,13 @@ final class AcknowledgementGate {
     }
     saving = true;
     placement
-        .save(position, PATIENCE)
+        .save(point, PATIENCE)
         .thenAcceptAsync(
             saved -> {
               if (saved != Saving.UNANSWERED) {
                 saving = false;
                 cutOff = false;
-                release(position, saved == Saving.DONE);
+                release(point, saved == Saving.DONE);
                 advance();
               } else {
                 loop.schedule(RETRY_PAUSE, this::retry);
@@ -157,11 +157,11 @@ final class AcknowledgementGate {
     advance();
   }
 
-  private void release(GroupMark through, boolean acknowledged) {
+  private void release(GroupPoint through, boolean acknowledged) {
     if (acknowledged) {
       onRecord.accept(through);
     }
-    while (!held.isEmpty() && through.reaches(held.element().position())) {
+    while (!held.isEmpty() && through.reaches(held.element().point())) {
       stuck = false;
       held.remove().released().complete(acknowledged);
     }

@@ -6,7 +6,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.store.directory.GroupEnd;
 import dev.rangefence.store.directory.GroupEnds;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import dev.rangefence.store.directory.PlacementMessage.Ends;
@@ -79,18 +79,18 @@ public final class EndKeeper {
   }
 
   /** Whether placement finds that the cluster can go on without a replica that has this entry. */
-  CompletableFuture<Boolean> maySetAside(GroupMark acknowledged) {
+  CompletableFuture<Boolean> maySetAside(GroupPoint acknowledged) {
     return accepts(acknowledged)
         .thenCompose(accepted ->
             accepted
                 ? awaySince
                     .thenApply(Supplier::get)
                     .thenCompose(
-                        it -> accepts(GroupMark.at(-acknowledged.group(), it.term(), it.index())))
+                        it -> accepts(GroupPoint.at(-acknowledged.group(), it.term(), it.index())))
                 : completedFuture(false));
   }
 
-  private CompletableFuture<Boolean> accepts(GroupMark entry) {
+  private CompletableFuture<Boolean> accepts(GroupPoint entry) {
     return completedFuture(new PlacementMessage.Leftover(entry))
         .thenComposeAsync(question -> placement.call(question), loop)
         .handle((reply, _) -> reply instanceof PlacementMessage.Done);

@@ -3,10 +3,10 @@ package dev.rangefence.storage.group;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.raft.Disposal;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.store.directory.Fate;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -40,9 +40,9 @@ record EndedReplica(int group, Replica<?, ?> replica, boolean retired, Outside o
     return replica
         .acknowledged()
         .thenCompose(entry ->
-            entry.equals(LogPosition.START)
+            entry.equals(LogPoint.START)
                 ? completedFuture(true)
-                : outside.ends().maySetAside(GroupMark.at(group, entry.term(), entry.index())))
+                : outside.ends().maySetAside(GroupPoint.at(group, entry.term(), entry.index())))
         .thenApply(may -> may ? Disposal.SET_ASIDE : Disposal.KEEP);
   }
 }

@@ -9,7 +9,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Disposal;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Outcome;
@@ -27,7 +27,7 @@ import dev.rangefence.store.Write;
 import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupLife;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.Holding;
 import dev.rangefence.store.directory.NodeMessage;
@@ -132,7 +132,7 @@ public final class Group {
       return completedFuture(standing(replica().leading()));
     } else if (request instanceof Remind(long term, long index)) {
       return replica()
-          .remind(sender, new LogPosition(term, index))
+          .remind(sender, new LogPoint(term, index))
           .thenApply(last -> last.isPresent() ? new Confirmed(last.get().term()) : standing(false));
     }
     long arrivedNanos = loop.clock().nanos();
@@ -140,7 +140,7 @@ public final class Group {
       Leading now = leading;
       return now == null
           ? completedFuture(standing(false))
-          : serve(request, now, arrivedNanos).thenApply(reply -> withPosition(reply, now.term()));
+          : serve(request, now, arrivedNanos).thenApply(reply -> withPoint(reply, now.term()));
     });
   }
 
@@ -162,19 +162,19 @@ public final class Group {
     };
   }
 
-  /** This node remembers the position too, since it tells placement sooner than the stores do. */
-  private StorageMessage withPosition(Reply reply, LeaderTerm term) {
+  /** This node remembers the point too, since it tells placement sooner than the stores do. */
+  private StorageMessage withPoint(Reply reply, LeaderTerm term) {
     if (reply instanceof Standing || reply instanceof InDoubt) {
       return reply;
     }
-    GroupMark position = reply instanceof Written ? term.recorded() : term.position();
-    outside.witness().remember(position);
-    return new FromLeader(position, reply);
+    GroupPoint point = reply instanceof Written ? term.recorded() : term.point();
+    outside.witness().remember(point);
+    return new FromLeader(point, reply);
   }
 
-  static GroupMark positionOf(int group, Replica<?, ?> replica) {
-    LogPosition position = replica.position();
-    return GroupMark.at(group, position.term(), position.index());
+  static GroupPoint pointOf(int group, Replica<?, ?> replica) {
+    LogPoint point = replica.point();
+    return GroupPoint.at(group, point.term(), point.index());
   }
 
   public CompletableFuture<TransferMessage> receive(Deliver delivery) {
@@ -194,31 +194,31 @@ public final class Group {
           .submit(delivery.step())
           .thenApply(outcome ->
               outcome instanceof Outcome.Applied<Result>(Result result)
-                  ? new Delivered(result.accepted(), positionOf(id, replica()))
+                  ? new Delivered(result.accepted(), pointOf(id, replica()))
                   : tryAgain);
     });
   }
 
   /** Takes a leader's {@link RecordNews}, and yields all that this replica knows of the record. */
-  public CompletableFuture<GroupMark> noteOnRecord(GroupMark through) {
+  public CompletableFuture<GroupPoint> noteOnRecord(GroupPoint through) {
     return onLoop(() -> {
-      GroupMark own = positionOf(id, replica());
+      GroupPoint own = pointOf(id, replica());
       machine.unrecorded().hear(through, own);
       if (machine.tablets().ownsAny()) {
         // A replica that is replaying earlier terms may only not have seen the last tablet leave.
-        GroupMark entry = own.term() < through.term() ? own : through;
-        replica().noteAcknowledged(new LogPosition(entry.term(), entry.index()));
+        GroupPoint entry = own.term() < through.term() ? own : through;
+        replica().noteAcknowledged(new LogPoint(entry.term(), entry.index()));
       }
       long index = Math.min(own.index(), machine.unrecorded().recordedThrough());
-      return completedFuture(GroupMark.at(id, own.term(), index));
+      return completedFuture(GroupPoint.at(id, own.term(), index));
     });
   }
 
-  /** Does for a leader what its {@link MarkRelay} asks, and says whether that worked. */
-  public CompletableFuture<Boolean> saveForLeader(GroupMark mark) {
+  /** Does for a leader what its {@link PointRelay} asks, and says whether that worked. */
+  public CompletableFuture<Boolean> saveForLeader(GroupPoint point) {
     return outside
         .placement()
-        .save(mark, AcknowledgementGate.PATIENCE)
+        .save(point, AcknowledgementGate.PATIENCE)
         .thenApply(PlacementQueries.Saving.DONE::equals);
   }
 
@@ -249,7 +249,7 @@ public final class Group {
   public CompletableFuture<NodeMessage.Acknowledged> acknowledged() {
     return replica()
         .acknowledged()
-        .thenApply(it -> new NodeMessage.Acknowledged(GroupMark.at(id, it.term(), it.index())));
+        .thenApply(it -> new NodeMessage.Acknowledged(GroupPoint.at(id, it.term(), it.index())));
   }
 
   public NodeMessage.Voters voters() {
@@ -398,7 +398,7 @@ public final class Group {
           loop.every(
               TICK,
               () -> {
-                heed(outside.witness().markOf(id).promisedTerm());
+                heed(outside.witness().pointOf(id).promisedTerm());
                 committer.flush();
                 upkeep.tick();
                 term.tick();

@@ -3,7 +3,7 @@ package dev.rangefence.storage.group;
 import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.storage.engine.NotInMemoryException;
@@ -13,7 +13,7 @@ import dev.rangefence.storage.tablet.Records;
 import dev.rangefence.storage.tablet.TabletMachine;
 import dev.rangefence.storage.tablet.Tablets;
 import dev.rangefence.storage.tablet.Unrecorded;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import java.io.UncheckedIOException;
@@ -37,7 +37,7 @@ final class LeaderTerm {
   private final int group;
   private final TabletMachine machine;
   private final Executor readers;
-  private GroupMark recorded;
+  private GroupPoint recorded;
   private boolean over;
 
   LeaderTerm(
@@ -56,9 +56,9 @@ final class LeaderTerm {
             loop,
             replica,
             outside.placement(),
-            new MarkRelay(loop, replica, peers, context.consensus().self().name()),
+            new PointRelay(loop, replica, peers, context.consensus().self().name()),
             this::noteOnRecord);
-    this.recorded = GroupMark.none(group);
+    this.recorded = GroupPoint.none(group);
     this.loop = loop;
     this.replica = replica;
     this.machine = machine;
@@ -85,16 +85,16 @@ final class LeaderTerm {
   }
 
   /** How far this term has put the log on record. */
-  GroupMark recorded() {
+  GroupPoint recorded() {
     return recorded;
   }
 
-  private void noteOnRecord(GroupMark through) {
+  private void noteOnRecord(GroupPoint through) {
     recorded = recorded.merge(through);
     if (!over) {
       unrecorded().noteOnRecord(through.index());
       if (tablets().ownsAny()) {
-        replica.noteAcknowledged(new LogPosition(through.term(), through.index()));
+        replica.noteAcknowledged(new LogPoint(through.term(), through.index()));
       }
       news.spread();
       heldReplies.release();
@@ -110,8 +110,8 @@ final class LeaderTerm {
     return gate.trouble();
   }
 
-  GroupMark position() {
-    return Group.positionOf(group, replica);
+  GroupPoint point() {
+    return Group.pointOf(group, replica);
   }
 
   Tablets tablets() {

@@ -4,20 +4,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.Witnesses.Answer;
 import dev.rangefence.raft.Witnesses.Occasion;
 import dev.rangefence.raft.Witnesses.Question;
 import dev.rangefence.store.directory.Fate;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.AskWitnesses;
 import dev.rangefence.store.directory.PlacementMessage.Failed;
 import dev.rangefence.store.directory.PlacementMessage.FindGroup;
 import dev.rangefence.store.directory.PlacementMessage.Routes;
-import dev.rangefence.store.directory.PlacementMessage.SaveMark;
+import dev.rangefence.store.directory.PlacementMessage.SavePoint;
 import dev.rangefence.store.directory.PlacementMessage.Witnessed;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
@@ -55,14 +55,14 @@ public final class PlacementQueries {
   enum Saving {
     DONE,
     UNANSWERED,
-    /** The witnesses have promised to act on nothing more from the mark's term. */
+    /** The witnesses have promised to act on nothing more from the point's term. */
     OUTDATED
   }
 
-  /** Makes one attempt to have the mark committed. */
-  CompletableFuture<Saving> save(GroupMark mark, Duration timeout) {
-    return completedFuture(mark)
-        .thenComposeAsync(_ -> placement.call(new SaveMark(mark), timeout), loop)
+  /** Makes one attempt to have the point committed. */
+  CompletableFuture<Saving> save(GroupPoint point, Duration timeout) {
+    return completedFuture(point)
+        .thenComposeAsync(_ -> placement.call(new SavePoint(point), timeout), loop)
         .handle((reply, _) ->
             switch (reply) {
               case Witnessed _ -> Saving.DONE;
@@ -74,10 +74,10 @@ public final class PlacementQueries {
   /** Has {@code known} put on record, and yields the group's fate. Empty if no controller says. */
   CompletableFuture<Optional<Fate>> exchange(Fate known) {
     return completedFuture(known)
-        .thenComposeAsync(_ -> placement.call(new SaveMark(known.asMark()), TIMEOUT), loop)
+        .thenComposeAsync(_ -> placement.call(new SavePoint(known.asPoint()), TIMEOUT), loop)
         .handle((reply, _) ->
-            reply instanceof Witnessed(GroupMark mark)
-                ? Optional.of(Fate.of(mark))
+            reply instanceof Witnessed(GroupPoint point)
+                ? Optional.of(Fate.of(point))
                 : Optional.empty());
   }
 
@@ -119,14 +119,14 @@ public final class PlacementQueries {
     }
 
     private Answer answer(Question question, @Nullable PlacementMessage reply) {
-      if (reply instanceof Witnessed(GroupMark mark)) {
+      if (reply instanceof Witnessed(GroupPoint point)) {
         open = null;
         unansweredSinceNanos = null;
-        return new Answer(new LogPosition(mark.term(), mark.index()), mark.promisedTerm());
+        return new Answer(new LogPoint(point.term(), point.index()), point.promisedTerm());
       } else if (question.occasion() == Occasion.EVERY_VOTER_ANSWERED
           && unansweredSinceNanos != null
           && loop.clock().nanos() - unansweredSinceNanos > PATIENCE_NANOS) {
-        return new Answer(LogPosition.START, question.term());
+        return new Answer(LogPoint.START, question.term());
       }
       throw new StorageAdminException(
           Kind.UNAVAILABLE,

@@ -3,7 +3,7 @@ package dev.rangefence.storage.group;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.raft.Member;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -55,12 +55,12 @@ final class RecordNews {
   }
 
   private void tell(Address follower) {
-    GroupMark told = term.recorded();
+    GroupPoint told = term.recorded();
     caller
         .call(follower, new TransferMessage.OnRecord(told), REPEAT)
         .whenComplete((reply, _) -> {
-          if (reply instanceof TransferMessage.Noted(GroupMark known) && !term.isOver()) {
-            term.unrecorded().hear(known, term.position());
+          if (reply instanceof TransferMessage.Noted(GroupPoint known) && !term.isOver()) {
+            term.unrecorded().hear(known, term.point());
             term.heldReplies.release();
           }
           if (reply == null) {
@@ -83,7 +83,7 @@ final class RecordNews {
     return ++messages > PROMPT_MESSAGES;
   }
 
-  private void tellIfOutdated(Address follower, GroupMark told) {
+  private void tellIfOutdated(Address follower, GroupPoint told) {
     if (term.isOver() || told.equals(term.recorded())) {
       beingTold.remove(follower);
     } else {

@@ -7,7 +7,7 @@ import dev.rangefence.storage.group.TransferMessage.Deliver;
 import dev.rangefence.storage.group.TransferMessage.Delivered;
 import dev.rangefence.storage.group.TransferMessage.TryAgain;
 import dev.rangefence.storage.tablet.Command;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
@@ -66,11 +66,11 @@ final class TransferCaller {
     });
     Timer silence = term.loop.schedule(patience.dividedBy(3), () -> next.complete(passOver(asked)));
     caller
-        .call(asked, new Deliver(step, term.position(), relay), patience)
+        .call(asked, new Deliver(step, term.point(), relay), patience)
         .whenComplete((reply, _) -> {
           silence.cancel();
           switch (reply) {
-            case Delivered(_, GroupMark position) when !term.outside.witness().accept(position) ->
+            case Delivered(_, GroupPoint point) when !term.outside.witness().accept(point) ->
                 next.complete(after(asked));
             case Delivered(boolean accepted, _) when accepted -> {
               target = asked;

@@ -5,7 +5,7 @@ import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.storage.tablet.Command;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,16 +17,16 @@ public sealed interface TransferMessage {
       Protocol.of("tablet-transfer", 3, TransferMessage.class, Role.STORAGE);
 
   /**
-   * @param sender the position in the sending group's log that the step rests on (G11)
+   * @param sender the point in the sending group's log that the step rests on (G11)
    * @param relay whether a replica that does not lead should pass it on (G12)
    */
   @Tag(0)
-  record Deliver(Command.Arrival step, GroupMark sender, boolean relay)
+  record Deliver(Command.Arrival step, GroupPoint sender, boolean relay)
       implements TransferMessage {}
 
-  /** The step was applied, at or before {@code position}. */
+  /** The step was applied, at or before {@code point}. */
   @Tag(1)
-  record Delivered(boolean accepted, GroupMark position) implements TransferMessage {}
+  record Delivered(boolean accepted, GroupPoint point) implements TransferMessage {}
 
   /** The step may or may not be applied. Every step may be repeated. */
   @Tag(2)
@@ -34,15 +34,15 @@ public sealed interface TransferMessage {
 
   /** A leader's {@link RecordNews}. */
   @Tag(3)
-  record OnRecord(GroupMark through) implements TransferMessage {}
+  record OnRecord(GroupPoint through) implements TransferMessage {}
 
   /** How far the follower knows the log to be on record, in the term that it has reached. */
   @Tag(4)
-  record Noted(GroupMark known) implements TransferMessage {}
+  record Noted(GroupPoint known) implements TransferMessage {}
 
-  /** Asks a follower to have the controllers commit its leader's mark. */
+  /** Asks a follower to have the controllers commit its leader's point. */
   @Tag(20)
-  record SaveFor(GroupMark mark) implements TransferMessage {}
+  record SaveFor(GroupPoint point) implements TransferMessage {}
 
   @Tag(21)
   record Saved(boolean committed) implements TransferMessage {}

@@ -32,7 +32,7 @@ public final class UpgradedPlacement implements AutoCloseable {
     Address asked = placement.next();
     if (doubted.contains(asked)) {
       return placement
-          .call(new PlacementMessage.SaveMark(Fate.PROBE.asMark()), TIMEOUT)
+          .call(new PlacementMessage.SavePoint(Fate.PROBE.asPoint()), TIMEOUT)
           .thenCompose(reply -> {
             if (!(reply instanceof PlacementMessage.Witnessed)) {
               return completedFuture(reply);

@@ -83,7 +83,7 @@ final class Edits {
   long put(Key key, Version version, @Nullable Bytes value) {
     Head head = new Head(version, value == null ? -1 : Compression.header(value));
     Head old = replace(key, head, value);
-    putCompressed |= Compression.isMarked(head.header());
+    putCompressed |= Compression.isFlagged(head.header());
     return head.bytes(key) - (old == null ? 0 : old.bytes(key));
   }
 

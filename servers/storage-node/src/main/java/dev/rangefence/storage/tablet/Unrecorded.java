@@ -1,7 +1,7 @@
 package dev.rangefence.storage.tablet;
 
 import dev.rangefence.core.Interval;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +9,8 @@ import java.util.SequencedMap;
 
 /**
  * Where a replica has applied writes that it does not know to be <i>on record</i>: on every voter,
- * or covered by a mark that the controllers keep (G11). One rolled-back disk could still hide them,
- * so no read may show them. Followers keep it too, since they may have to lead.
+ * or covered by a point that the controllers keep (G11). One rolled-back disk could still hide
+ * them, so no read may show them. Followers keep it too, since they may have to lead.
  */
 public final class Unrecorded {
   private static final int MAX_POSITIONS = 65_536;
@@ -45,8 +45,8 @@ public final class Unrecorded {
   }
 
   /** Another replica's index names the same entry only if both logs have entries of its term. */
-  public void hear(GroupMark onRecord, GroupMark ownPosition) {
-    if (onRecord.term() == ownPosition.term()) {
+  public void hear(GroupPoint onRecord, GroupPoint ownPoint) {
+    if (onRecord.term() == ownPoint.term()) {
       noteOnRecord(onRecord.index());
     }
   }

@@ -12,7 +12,7 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Loops;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import dev.rangefence.tools.BundledServer;
 import java.io.IOException;
@@ -37,7 +37,7 @@ public final class ManyServers implements Deployment {
   private static final Duration START_LIMIT = Duration.ofMinutes(5);
 
   private final LocalCluster cluster;
-  private final PortClaim ports;
+  private final ReservedPorts ports;
   private final Process bundle;
   private final RunningCluster running;
   private final @Nullable Path logFolder;
@@ -59,7 +59,7 @@ public final class ManyServers implements Deployment {
                 .withSetting(Role.CONTROLLER, "initial-servers", servers)
                 .withCommandPrefix(Role.STORAGE, Cores.pinTo(cores.others()))
                 .withCommandPrefix(Role.CONTROLLER, Cores.pinTo(cores.others())));
-    ports = PortClaim.any(servers);
+    ports = ReservedPorts.any(servers);
     ProcessBuilder builder =
         JavaCommand.of(
             Role.CACHE.label(),

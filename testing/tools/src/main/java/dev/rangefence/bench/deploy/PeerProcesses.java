@@ -8,7 +8,7 @@ import dev.rangefence.cluster.Keyring;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,7 +30,7 @@ final class PeerProcesses implements Deployment {
 
   private final Library library;
   private final List<String> launcher;
-  private final PortClaim ports;
+  private final ReservedPorts ports;
   private final List<Address> addresses;
   private final Path folder;
   private final @Nullable TlsFolder certificates;
@@ -41,7 +41,7 @@ final class PeerProcesses implements Deployment {
   PeerProcesses(Library library, int servers, Peers.Tls tls) throws IOException {
     launcher = tls.wanted() ? tls.library().prefix() : List.of();
     this.library = library;
-    ports = PortClaim.any(servers);
+    ports = ReservedPorts.any(servers);
     addresses = IntStream.range(0, servers).mapToObj(i -> Address.loopback(ports.port(i))).toList();
     folder = Files.createTempDirectory("rangefence-peer-");
     Runtime.getRuntime().addShutdownHook(cleanUp);

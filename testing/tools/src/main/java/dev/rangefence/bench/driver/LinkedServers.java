@@ -10,7 +10,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.net.Loops;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ public final class LinkedServers {
   /** The server that {@link #crash} stops. */
   public static final String VICTIM = nameOf(0);
 
-  private final PortClaim ports;
+  private final ReservedPorts ports;
   private final Loops loops = new Loops("client", Runtime.getRuntime().availableProcessors());
   private final List<LinkedCache> servers = new ArrayList<>();
   private final Map<String, LinkedCache> alive = new ConcurrentHashMap<>();
@@ -36,7 +36,7 @@ public final class LinkedServers {
     long copyBytes = setup.application().room() * setup.traffic().clients() / count;
     String controllers =
         setup.endpoint().servers().stream().map(Address::toString).collect(joining(","));
-    ports = PortClaim.any(count);
+    ports = ReservedPorts.any(count);
     List<Address> addresses = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       addresses.add(Address.loopback(ports.port(i)));

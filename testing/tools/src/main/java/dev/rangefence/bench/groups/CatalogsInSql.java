@@ -1,6 +1,6 @@
 package dev.rangefence.bench.groups;
 
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import java.io.IOException;
 import java.io.StringReader;
@@ -53,7 +53,7 @@ final class CatalogsInSql implements Catalogs, AutoCloseable {
       select id from seen where id >= ?
       """;
 
-  private final PortClaim port = PortClaim.any(1);
+  private final ReservedPorts port = ReservedPorts.any(1);
   private final Path folder = Files.createTempDirectory("rangefence-groups-");
   private final LocalPostgres server;
   private final Connection writer;

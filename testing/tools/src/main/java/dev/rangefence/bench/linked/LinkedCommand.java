@@ -11,7 +11,7 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.linked.LinkedCache;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,7 +80,7 @@ public final class LinkedCommand implements Callable<Integer> {
     }
     ClusterSpec spec = ClusterSpec.defaults().withCount(Role.CACHE, 1).withCount(Role.GATEWAY, 0);
     try (LocalCluster cluster = LocalCluster.temporary(spec);
-        PortClaim ports = PortClaim.any(1);
+        ReservedPorts ports = ReservedPorts.any(1);
         LinkedCache linked =
             LinkedCache.builder("linked", "127.0.0.1:" + ports.port(0))
                 .memoryBytes((256L << 20) + 2L * keys * (valueBytes + 256))

@@ -3,7 +3,7 @@ package dev.rangefence.verify.scenario;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.net.Loops;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.tools.BundledServer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,12 +19,12 @@ final class CacheServerBundle implements AutoCloseable {
   private static final Duration LEASE_WATCH_PAUSE = Duration.ofMillis(20);
 
   private final List<String> names;
-  private final PortClaim ports;
+  private final ReservedPorts ports;
   private final ChildProcess child;
 
   CacheServerBundle(Run run, String name, int servers) {
     names = names(name, servers);
-    ports = PortClaim.any(servers);
+    ports = ReservedPorts.any(servers);
     child = new ChildProcess(run, CacheServerBundle.class, name, "" + servers, "" + ports.port(0));
   }
 

@@ -8,7 +8,7 @@ import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 
 /** Makes this process an application with a cache server linked in, behind the proxy like any. */
 final class LinkedServer {
@@ -19,7 +19,7 @@ final class LinkedServer {
 
   static void join(Run run) {
     LocalCluster cluster = run.cluster();
-    PortClaim ports = run.keep(PortClaim.any(2));
+    ReservedPorts ports = run.keep(ReservedPorts.any(2));
     Address listen = Address.loopback(ports.port(0));
     run.faults().route(Route.to(NAME, Role.CACHE, Address.loopback(ports.port(1)), listen));
     Identity identity = new Identity(cluster.name(), NAME, Role.CACHE);

@@ -3,7 +3,7 @@ package dev.rangefence.verify.scenario;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.cluster.ClusterException;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +21,7 @@ public final class OwnDatabase implements AutoCloseable {
   /** The folder that it starts on. */
   public static final String FIRST = "first";
 
-  private final PortClaim ports = PortClaim.any(2);
+  private final ReservedPorts ports = ReservedPorts.any(2);
   private final Path root;
   private final String url;
   private @Nullable LocalPostgres primary;

@@ -10,7 +10,7 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.HostSettings;
 import dev.rangefence.node.NodeHost;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -28,7 +28,7 @@ final class PausingOwner {
   private PausingOwner() {}
 
   /** Returns once it has joined the cluster. */
-  static ChildProcess start(Run run, PortClaim ports, Key key) {
+  static ChildProcess start(Run run, ReservedPorts ports, Key key) {
     ChildProcess child =
         new ChildProcess(run, PausingOwner.class, "" + ports.port(0), key.toUtf8());
     ClusterQueries.awaitServer(run, NAME);

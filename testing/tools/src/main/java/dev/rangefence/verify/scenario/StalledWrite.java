@@ -8,7 +8,7 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.PortClaim;
+import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.verify.history.Values;
 import dev.rangefence.verify.scenario.Stall.Receiver;
 import java.time.Duration;
@@ -44,7 +44,7 @@ final class StalledWrite implements Scenario {
             .filter(key -> ranges.add(run.admin().locate(key.position()).join().interval()))
             .limit(4)
             .toList();
-    try (PortClaim ports = PortClaim.any(1);
+    try (ReservedPorts ports = ReservedPorts.any(1);
         ChildProcess owner = PausingOwner.start(run, ports, keys.get(2));
         ChildProcess client = new ChildProcess(run, PausingClient.class, keys.get(3).toUtf8())) {
       Stall beforeCache = Stall.betweenClientAndCache(run, keys.get(0), "cache-1");

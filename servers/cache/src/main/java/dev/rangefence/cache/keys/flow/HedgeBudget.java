@@ -6,7 +6,7 @@ package dev.rangefence.cache.keys.flow;
  *
  * <p>A hedged key costs a storage read and a reply of its own, which is about ten hits. Each client
  * has a budget too, but when an owner stalls, hundreds of them spend theirs in the same moment.
- * Without this bound the backup then falls behind as well, and its own keys are hedged in turn.
+ * Without this bound the deputy then falls behind as well, and its own keys are hedged in turn.
  */
 public final class HedgeBudget {
   /** 1,000 keys a second take about a tenth of a loop. */

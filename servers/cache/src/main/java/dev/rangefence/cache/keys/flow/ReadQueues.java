@@ -30,14 +30,14 @@ public final class ReadQueues {
 
   private final Shard shard;
   private final ReadWindows windows;
-  private final boolean backup;
+  private final boolean deputy;
   private final Map<Integer, GroupQueue> byGroup = new HashMap<>();
   private int queued;
 
-  public ReadQueues(Shard shard, ReadWindows windows, boolean backup) {
+  public ReadQueues(Shard shard, ReadWindows windows, boolean deputy) {
     this.shard = shard;
     this.windows = windows;
-    this.backup = backup;
+    this.deputy = deputy;
   }
 
   /** Never answers inside this call. */
@@ -60,7 +60,7 @@ public final class ReadQueues {
 
     GroupQueue(int group) {
       this.window = windows.of(group);
-      this.turn = new ReadWindow.Turn(backup, () -> shard.loop().execute(this::send));
+      this.turn = new ReadWindow.Turn(deputy, () -> shard.loop().execute(this::send));
     }
 
     void add(Queued next) {
@@ -110,7 +110,7 @@ public final class ReadQueues {
 
     /** Where there is no queue, a fill whose readers have left costs nobody, and is kept. */
     private boolean isDeserted(StorageRead first, long nowNanos) {
-      return (backup || nowNanos - queue.element().sinceNanos() >= ReadWindow.STANDING_NANOS)
+      return (deputy || nowNanos - queue.element().sinceNanos() >= ReadWindow.STANDING_NANOS)
           && first.nanosLeft(nowNanos) <= 0;
     }
 

@@ -28,18 +28,18 @@ public final class ReadWindow {
 
   /** One queue's claim on the window, whose lock guards it. */
   static final class Turn {
-    private final boolean backup;
+    private final boolean deputy;
     private final Runnable wake;
     private int wanted;
     private int granted;
 
     /**
-     * @param backup whether its reads are for keys that are not served here. Those get half of the
+     * @param deputy whether its reads are for keys that are not served here. Those get half of the
      *     permits at most, so that the readers of a dead server's ranges leave room for fills
      * @param wake called on any thread, once there are permits to {@link #take}
      */
-    Turn(boolean backup, Runnable wake) {
-      this.backup = backup;
+    Turn(boolean deputy, Runnable wake) {
+      this.deputy = deputy;
       this.wake = wake;
     }
   }
@@ -48,7 +48,7 @@ public final class ReadWindow {
   private final ReadLimit limit;
   private final SequencedSet<Turn> waiting = new LinkedHashSet<>();
   private volatile int out;
-  private int outForBackups;
+  private int outForDeputies;
   private volatile long overloadedUntilNanos;
   private volatile @Nullable Decline outage;
 
@@ -116,13 +116,13 @@ public final class ReadWindow {
 
   private int roomFor(Turn turn) {
     int room = limit.reads() - out;
-    int share = Math.max(1, limit.reads() / 2) - outForBackups;
-    return Math.max(0, turn.backup ? Math.min(room, share) : room);
+    int share = Math.max(1, limit.reads() / 2) - outForDeputies;
+    return Math.max(0, turn.deputy ? Math.min(room, share) : room);
   }
 
   private synchronized void count(Turn turn, int permits) {
     out += permits;
-    outForBackups += turn.backup ? permits : 0;
+    outForDeputies += turn.deputy ? permits : 0;
   }
 
   /** Why the last read failed, if it did. A queue is then no sign of overload. */

@@ -10,13 +10,13 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
- * Sends an owner's readers to the backup (C2) once storage has said nothing to any of its loops for
+ * Sends an owner's readers to the deputy (C2) once storage has said nothing to any of its loops for
  * half a second, or its lease has lapsed with nobody answering. The owner may be the one that is
  * cut off, and since it answers pings, its clients go only if it refuses. If storage itself is
  * down, they lose nothing by waiting there instead.
  *
  * <p>Overload is not silence. While storage answers anything, be it with a refusal, the readers
- * stay: the backup would ask the same storage, for a value that the owner then does not get.
+ * stay: the deputy would ask the same storage, for a value that the owner then does not get.
  *
  * <p>During a stall one read goes on at each tick, to notice its end. Ticks are counted rather than
  * time, so that this process's own pause is not blamed on storage. On the shard's loop.
@@ -85,7 +85,7 @@ public final class StorageSilence {
 
   /**
    * Whether to watch a read at a position that is not served here. Clients still ask here first for
-   * a while after a release or a lease's end. A backup's readers are left to wait out an election.
+   * a while after a release or a lease's end. A deputy's readers are left to wait out an election.
    */
   public boolean watchesUnowned(long position) {
     CacheServer shown = ownership.map().ownerAt(position);
@@ -96,7 +96,7 @@ public final class StorageSilence {
   }
 
   private void watch(Miss miss, Runnable fetch) {
-    if ((ownership.isCutOff() || (isStalled() && ticking)) && hasBackup(miss)) {
+    if ((ownership.isCutOff() || (isStalled() && ticking)) && hasDeputy(miss)) {
       miss.turnAway.accept(Decline.UNAVAILABLE);
     } else {
       open.add(miss);
@@ -115,8 +115,8 @@ public final class StorageSilence {
     return quietTicks == TICKS_TO_STALL;
   }
 
-  private boolean hasBackup(Miss miss) {
-    return ownership.map().backupAt(miss.position) != null;
+  private boolean hasDeputy(Miss miss) {
+    return ownership.map().deputyAt(miss.position) != null;
   }
 
   private void tickSoon() {
@@ -133,7 +133,7 @@ public final class StorageSilence {
       stalledNanos = loop.clock().nanos();
     }
     Miss oldest = open.isEmpty() ? null : open.getFirst();
-    if (isStalled() && oldest != null && hasBackup(oldest)) {
+    if (isStalled() && oldest != null && hasDeputy(oldest)) {
       ownership.storageFailed(oldest.position);
       List.copyOf(open).forEach(miss -> miss.refuse(Decline.UNAVAILABLE));
     }

@@ -32,7 +32,7 @@ public final class Fronting {
           "the cluster fronts tables under sql/, but this server lacks --front, or is a linked"
               + " one");
 
-  private static final Decline MARK_STAYS =
+  private static final Decline RESERVATION_STAYS =
       new Decline(
           Refusal.STORAGE_ERROR,
           "this key records that the cluster fronts tables, and cannot be deleted");
@@ -94,7 +94,7 @@ public final class Fronting {
     return on && Fronted.hasPrefix(key);
   }
 
-  /** Whether only {@link Fronted#MARK} can tell this server if the key is fronted (F11). */
+  /** Whether only {@link Fronted#RESERVATION} can tell this server if the key is fronted (F11). */
   public boolean isInDoubt(Key key) {
     return Fronted.hasPrefix(key) && !on;
   }
@@ -112,17 +112,17 @@ public final class Fronting {
     return on && Fronted.hasPrefix(entry.copyKey());
   }
 
-  /** Null unless the request would write or check a fronted key, or delete the mark. */
+  /** Null unless the request would write or check a fronted key, or delete the reservation. */
   public @Nullable Decline objectionTo(Request request) {
     if (!on || !(request instanceof Request.Write write)) {
       return null;
     } else if (write.transaction().keysAndPrefixes().stream().anyMatch(this::covers)) {
       return READ_ONLY;
     }
-    boolean deletesMark =
+    boolean deletesReservation =
         write.transaction().changes().stream()
-            .anyMatch(change -> change.value() == null && change.key().equals(Fronted.MARK));
-    return deletesMark ? MARK_STAYS : null;
+            .anyMatch(change -> change.value() == null && change.key().equals(Fronted.RESERVATION));
+    return deletesReservation ? RESERVATION_STAYS : null;
   }
 
   /** Only for a server that was given one. */

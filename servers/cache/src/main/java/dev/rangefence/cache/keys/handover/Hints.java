@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks after one shard's entries that belong to no current tenure: those that were handed over or
- * read as a backup, and those that an earlier tenure left. None is a hit. One becomes a real entry
+ * read as a deputy, and those that an earlier tenure left. None is a hit. One becomes a real entry
  * when its {@link Arrival} vouches for it (M1), or else through a {@link Fill}, when storage names
  * its version under the new guard (L9). On the shard's loop.
  */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says that a {@code Commit} of one key is out (C4), and serves the key's readers meanwhile (C5).
  *
- * <p>Storage has either what it had before or what is being written, and a backup's reader may see
+ * <p>Storage has either what it had before or what is being written, and a deputy's reader may see
  * the change before this server hears of it. So readers ask storage which it is, which takes no
  * disk and seldom a quorum (G14), and get that answer or the commit's, whichever comes first. A
  * reader shares only a question that is sent after it arrived.

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * What the groups say that they have, laid side by side (G15). They answer at different moments,
  * but no move begins while the directory is rebuilt, and one that is under way shows on both sides.
  */
-final class Claims {
+final class Inventory {
   /** Puts a tablet that starts afresh above every copy on disks that have not been heard. */
   private static final long GENERATION_LEAP = 1L << 32;
 
@@ -29,7 +29,7 @@ final class Claims {
   private final List<Holding> outdated;
   private final Directory forwards = new Directory();
 
-  Claims(Map<Integer, Holdings> groups) {
+  Inventory(Map<Integer, Holdings> groups) {
     this.all = groups.values().stream().flatMap(group -> group.tablets().stream()).toList();
     groups.values().forEach(group -> group.forwards().forEach(forwards::learn));
     for (Holding copy : all) {

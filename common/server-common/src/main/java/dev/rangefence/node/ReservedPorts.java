@@ -14,14 +14,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive loopback ports that no other claim on this machine overlaps.
+ * Consecutive loopback ports that no other reservation on this machine overlaps.
  *
  * <p>Testing that ports are free is not enough: two clusters may test at once, and a killed node's
  * port is free but spoken for. So each block of 100 has a marker port, which its claimant binds.
  * The kernel makes that atomic, and ends it with the process. All lie below the ports that it hands
  * to outgoing connections, one of which could otherwise take a killed node's port.
  */
-public final class PortClaim implements AutoCloseable {
+public final class ReservedPorts implements AutoCloseable {
   private static final int FIRST_PORT = 7400;
   private static final int BLOCK_SIZE = 100;
   private static final int FIRST_MARKER = Math.clamp(firstOutgoingPort() - 384, 16_000, 32_000);
@@ -35,13 +35,13 @@ public final class PortClaim implements AutoCloseable {
   private final AtomicInteger handedOut = new AtomicInteger();
   private final List<ServerSocket> markers = new ArrayList<>();
 
-  private PortClaim(int firstPort, int count) {
+  private ReservedPorts(int firstPort, int count) {
     this.firstPort = firstPort;
     this.count = count;
   }
 
   /** Claims at least {@code count} ports anywhere, for as long as this stays open. */
-  public static PortClaim any(int count) {
+  public static ReservedPorts any(int count) {
     int start = ThreadLocalRandom.current().nextInt(LASTING_BLOCKS, BLOCKS);
     return first(
         count,
@@ -49,19 +49,19 @@ public final class PortClaim implements AutoCloseable {
   }
 
   /** Claims the lowest free ports, so that a machine's only cluster always has the same ones. */
-  public static PortClaim lowest(int count) {
+  public static ReservedPorts lowest(int count) {
     return first(count, IntStream.range(0, BLOCKS));
   }
 
-  private static PortClaim first(int count, IntStream candidates) {
+  private static ReservedPorts first(int count, IntStream candidates) {
     int blocks = Math.ceilDiv(count, BLOCK_SIZE);
     for (int block : candidates.filter(b -> b + blocks <= BLOCKS).toArray()) {
-      PortClaim claim = new PortClaim(FIRST_PORT + block * BLOCK_SIZE, count);
-      if (IntStream.range(block, block + blocks).allMatch(claim::mark)
-          && IntStream.range(0, count).allMatch(i -> isFree(claim.port(i)))) {
-        return claim;
+      ReservedPorts reserved = new ReservedPorts(FIRST_PORT + block * BLOCK_SIZE, count);
+      if (IntStream.range(block, block + blocks).allMatch(reserved::mark)
+          && IntStream.range(0, count).allMatch(i -> isFree(reserved.port(i)))) {
+        return reserved;
       }
-      claim.close();
+      reserved.close();
     }
     throw new StartupException("found no " + count + " free ports in a row from " + FIRST_PORT);
   }
@@ -76,12 +76,12 @@ public final class PortClaim implements AutoCloseable {
     }
   }
 
-  /** The claim's port number {@code index}, counted from 0. */
+  /** Its port number {@code index}, counted from 0. */
   public int port(int index) {
     return firstPort + index;
   }
 
-  /** Each of the claim's ports in turn, and then the first again. */
+  /** Each of its ports in turn, and then the first again. */
   public int nextPort() {
     return port(handedOut.getAndIncrement() % count);
   }
@@ -129,6 +129,6 @@ public final class PortClaim implements AutoCloseable {
 
   @Override
   public void close() {
-    markers.forEach(PortClaim::release);
+    markers.forEach(ReservedPorts::release);
   }
 }

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * there turns out to be none, it asks for the version after all, whose stamp bounds the absence
  * (C12).
  */
-public final class BackupReads {
+public final class DeputyReads {
   private static final int CONCURRENT_CHECKS = 2;
 
   /** Each batch costs every storage group a message and a wake-up, however small it is. */
@@ -47,7 +47,7 @@ public final class BackupReads {
   private final VersionChecks versions;
   private final Map<Key, Rounds> byKey = new HashMap<>();
 
-  public BackupReads(Shard shard, ReadQueues values) {
+  public DeputyReads(Shard shard, ReadQueues values) {
     this.shard = shard;
     this.values = values;
     this.versions = new VersionChecks(shard, CONCURRENT_CHECKS, CHECK_GAP_NANOS);

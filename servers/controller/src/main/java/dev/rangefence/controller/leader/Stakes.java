@@ -1,6 +1,6 @@
 package dev.rangefence.controller.leader;
 
-import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
@@ -28,7 +28,7 @@ import java.util.Set;
  * find that its guards no longer stand (L10). Should a key hash to it, or its range be moved, the
  * owner takes a fresh token.
  */
-final class StorageMarker implements GuardInstaller.Listener {
+final class Stakes implements GuardInstaller.Listener {
   private static final Duration CHECK_PAUSE = Duration.ofMillis(200);
 
   private final LeaderTerm leaderTerm;
@@ -37,10 +37,10 @@ final class StorageMarker implements GuardInstaller.Listener {
   private final GuardInstaller installer;
   private final List<GuardInstaller.Install> installs = new ArrayList<>();
   private final Set<Long> positions = new HashSet<>();
-  private List<Address> marked = List.of();
+  private List<Address> staked = List.of();
   private Token token = Token.NONE;
 
-  StorageMarker(LeaderTerm leaderTerm, ControllerState state, Store store) {
+  Stakes(LeaderTerm leaderTerm, ControllerState state, Store store) {
     this.leaderTerm = leaderTerm;
     this.state = state;
     this.store = store;
@@ -52,8 +52,8 @@ final class StorageMarker implements GuardInstaller.Listener {
    * leader skipped to (I5), which nobody holds.
    */
   void start() {
-    marked = leaderTerm.controllers();
-    mark(state.lastToken());
+    staked = leaderTerm.controllers();
+    stake(state.lastToken());
     leaderTerm.every(CHECK_PAUSE, this::checkVoters);
   }
 
@@ -64,41 +64,41 @@ final class StorageMarker implements GuardInstaller.Listener {
 
   void onApplied(Effects effects) {
     if (token.isAbove(Token.NONE) && !effects.trusted.isEmpty()) {
-      markGroupsOf(effects.trusted);
+      stakeGroupsOf(effects.trusted);
     }
   }
 
-  /** Whether a marker may be above the range's token, so that a fallback would leave it out. */
+  /** Whether a stake may be above the range's token, so that a fallback would leave it out. */
   boolean outranks(Range range) {
     return token.isAbove(range.token()) && positions.stream().anyMatch(range.interval()::contains);
   }
 
   private void checkVoters() {
-    if (!leaderTerm.controllers().equals(marked)) {
-      marked = leaderTerm.controllers();
-      leaderTerm.commit(new Command.TakeFloor()).thenAccept(floor -> mark(new Token(floor)));
+    if (!leaderTerm.controllers().equals(staked)) {
+      staked = leaderTerm.controllers();
+      leaderTerm.commit(new Command.TakeFloor()).thenAccept(floor -> stake(new Token(floor)));
     }
   }
 
-  private void mark(Token next) {
+  private void stake(Token next) {
     close();
     token = next;
-    markGroupsOf(state.doubts().outside(Interval.ALL));
+    stakeGroupsOf(state.doubts().outside(Interval.ALL));
   }
 
-  private void markGroupsOf(List<Interval> intervals) {
+  private void stakeGroupsOf(List<Interval> intervals) {
     for (List<Interval> share : store.byGroup(intervals)) {
       long position = share.getLast().last();
       positions.add(position);
       HolderId owner = state.holderIdOf(state.ranges().at(position));
-      installs.add(installer.install(new Claim(Interval.at(position), token), owner));
+      installs.add(installer.install(new Deed(Interval.at(position), token), owner));
     }
   }
 
   @Override
-  public void installed(Claim claim, Token replaced) {}
+  public void installed(Deed deed, Token replaced) {}
 
   /** Storage has a higher token there, which outdates older controllers just as well. */
   @Override
-  public void outranked(Claim claim, Token above) {}
+  public void outranked(Deed deed, Token above) {}
 }

@@ -4,13 +4,13 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Replica;
-import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.GroupPoint;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Has a leader's followers put its marks on record, while no controller answers it (G11, G12). */
-final class MarkRelay {
+/** Has a leader's followers put its points on record, while no controller answers it (G11, G12). */
+final class PointRelay {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
@@ -20,7 +20,7 @@ final class MarkRelay {
   private final String self;
   private final Set<Address> beingAsked = new HashSet<>();
 
-  MarkRelay(Loop loop, Replica<?, ?> replica, Caller<TransferMessage> caller, String self) {
+  PointRelay(Loop loop, Replica<?, ?> replica, Caller<TransferMessage> caller, String self) {
     this.loop = loop;
     this.replica = replica;
     this.caller = caller;
@@ -28,18 +28,18 @@ final class MarkRelay {
   }
 
   /** Asks each follower that is free. {@code saved} runs for each that succeeds. */
-  void save(GroupMark mark, Runnable saved) {
+  void save(GroupPoint point, Runnable saved) {
     replica.membership().voters().stream()
         .filter(voter -> !voter.name().equals(self))
-        .forEach(voter -> ask(voter.address(), mark, saved));
+        .forEach(voter -> ask(voter.address(), point, saved));
   }
 
-  private void ask(Address follower, GroupMark mark, Runnable saved) {
+  private void ask(Address follower, GroupPoint point, Runnable saved) {
     if (!beingAsked.add(follower)) {
       return;
     }
     caller
-        .call(follower, new TransferMessage.SaveFor(mark), TIMEOUT)
+        .call(follower, new TransferMessage.SaveFor(point), TIMEOUT)
         .whenComplete((reply, _) -> {
           if (reply instanceof TransferMessage.Saved(boolean committed) && committed) {
             beingAsked.remove(follower);

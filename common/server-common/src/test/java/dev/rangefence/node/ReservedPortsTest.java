@@ -6,17 +6,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class PortClaimTest {
+class ReservedPortsTest {
   @Test
   void claimsMadeAtOnceNeverOverlapThoughNoPortIsBound() {
-    List<PortClaim> claims =
-        IntStream.range(0, 20).parallel().mapToObj(_ -> PortClaim.any(150)).toList();
+    List<ReservedPorts> claims =
+        IntStream.range(0, 20).parallel().mapToObj(_ -> ReservedPorts.any(150)).toList();
     try {
-      assertThat(claims.stream().flatMapToInt(claim -> IntStream.range(0, 150).map(claim::port)))
+      assertThat(
+              claims.stream().flatMapToInt(reserved -> IntStream.range(0, 150).map(reserved::port)))
           .doesNotHaveDuplicates()
           .allMatch(port -> port < 32_768);
     } finally {
-      claims.forEach(PortClaim::close);
+      claims.forEach(ReservedPorts::close);
     }
   }
 }

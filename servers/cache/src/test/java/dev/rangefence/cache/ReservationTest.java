@@ -11,9 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A server that has heard of no reservation goes by the mark in storage (F11). */
-final class FrontedMarkTest extends Story {
-  private static final String MARK = Fronted.MARK.toUtf8();
+/** A server that has heard of no reservation goes by the reservation in storage (F11). */
+final class ReservationTest extends Story {
+  private static final String RESERVATION = Fronted.RESERVATION.toUtf8();
 
   @Test
   void anAbsenceIsNeitherLeasedNorRemembered() {
@@ -26,7 +26,7 @@ final class FrontedMarkTest extends Story {
     }
     assertThat(await(client.lease("sqlite/1"))).isTrue();
 
-    committed(client.put(MARK, ""));
+    committed(client.put(RESERVATION, ""));
 
     assertThat(keys).extracting(key -> await(client.get(key))).containsOnly("STORAGE_ERROR");
   }
@@ -38,7 +38,7 @@ final class FrontedMarkTest extends Story {
       assertThat(await(client.list(page, Version.ABSENT, true)).leased()).isFalse();
     }
 
-    committed(client.put(MARK, ""));
+    committed(client.put(RESERVATION, ""));
 
     assertThat(await(client.list(page, Version.ABSENT, true)).text()).isEqualTo("STORAGE_ERROR");
   }
@@ -49,17 +49,18 @@ final class FrontedMarkTest extends Story {
     assertThat(await(client.get("sql/mine"))).isEqualTo("v");
     assertThat(await(client.lease("sql/mine"))).isTrue();
 
-    committed(client.put(MARK, ""));
+    committed(client.put(RESERVATION, ""));
 
     assertThat(((Reply.Refused) await(client.put("sql/t/1", "v"))).cause()).contains("--front");
     assertThat(stored("sql/t/1")).isEqualTo("absent");
   }
 
   @Test
-  void theMarkCannotBeDeletedOnceTheKeysAreReserved() {
+  void theReservationCannotBeDeletedOnceTheKeysAreReserved() {
     a.cache().shared().fronting().reserve();
-    committed(client.put(MARK, "v"));
+    committed(client.put(RESERVATION, "v"));
 
-    assertThat(((Reply.Refused) await(client.put(MARK, null))).cause()).contains("be deleted");
+    assertThat(((Reply.Refused) await(client.put(RESERVATION, null))).cause())
+        .contains("be deleted");
   }
 }

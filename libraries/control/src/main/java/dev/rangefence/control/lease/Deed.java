@@ -5,7 +5,7 @@ import dev.rangefence.core.Token;
 
 /**
  * Positions and the token under which they are held. A token is issued once and to one lease, so a
- * claim names lease and tenure too. A message that carries one counts only where the token is still
+ * deed names lease and tenure too. A message that carries one counts only where the token is still
  * current, which makes late and repeated messages harmless (L5).
  */
-public record Claim(Interval interval, Token token) {}
+public record Deed(Interval interval, Token token) {}
