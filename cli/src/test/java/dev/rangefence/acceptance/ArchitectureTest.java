@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
@@ -71,6 +72,19 @@ class ArchitectureTest {
 
   private static final List<String> TOOLS = List.of("cluster", "bench", "verify", "tools", "cli");
 
+  private static final String KEYS = "dev.rangefence.cache.keys";
+
+  /** The rooms of {@link #KEYS}. None may use that package itself, which puts them together. */
+  private static final Map<String, List<String>> ROOM_MAY_USE =
+      Map.of(
+          "flow", List.of(),
+          "claims", List.of(),
+          "fronted", List.of("flow"),
+          "reads", List.of("flow", "fronted"),
+          "handover", List.of("flow", "fronted", "reads"),
+          "listings", List.of("claims", "flow", "reads"),
+          "writes", List.of("claims", "flow", "listings", "reads"));
+
   /** What the simulation runs. */
   private static final List<String> PROTOCOL_LOGIC =
       List.of(
@@ -126,6 +140,30 @@ class ArchitectureTest {
                 .filter(resideInAnyPackage(testing).negate())
                 .map(type -> type.getSource().orElseThrow().getUri().toString()))
         .noneMatch(where -> where.matches(".*(/testing/tools/target/|/rangefence-tools-).*"));
+  }
+
+  @Test
+  void eachRoomOfTheCachesKeysUsesOnlyTheRoomsThatItMay() {
+    assertThat(
+            SHIPPED.stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .filter(ArchitectureTest::entersAForbiddenRoom)
+                .map(Dependency::getDescription))
+        .isEmpty();
+    assertThat(SHIPPED.getPackage(KEYS).getSubpackages())
+        .map(JavaPackage::getRelativeName)
+        .containsExactlyInAnyOrderElementsOf(ROOM_MAY_USE.keySet());
+  }
+
+  private static boolean entersAForbiddenRoom(Dependency dependency) {
+    JavaPackage from = dependency.getOriginClass().getPackage();
+    JavaPackage to = dependency.getTargetClass().getPackage();
+    return from.getName().startsWith(KEYS + ".")
+        && to.getName().startsWith(KEYS)
+        && !to.getName().equals(from.getName())
+        && !ROOM_MAY_USE
+            .getOrDefault(from.getRelativeName(), List.of())
+            .contains(to.getRelativeName());
   }
 
   @Test

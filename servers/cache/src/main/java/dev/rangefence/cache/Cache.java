@@ -10,6 +10,7 @@ import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Futures;
 import dev.rangefence.cache.keys.fronted.Fronting;
 import dev.rangefence.cache.keys.handover.Transfers;
+import dev.rangefence.cache.keys.reads.Finder;
 import dev.rangefence.cache.keys.reads.KeySets;
 import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.leases.WritePauses;
@@ -75,10 +76,12 @@ public final class Cache {
     this.firstLoop = loops.getFirst();
     this.shared =
         new Shared(
-            ownership,
-            new Entries(settings.memoryBytes(), settings.indexBytes(), loops, settings.linked()),
-            new KeySets(),
-            new Fronting(fronted),
+            new Finder(
+                ownership,
+                new Entries(
+                    settings.memoryBytes(), settings.indexBytes(), loops, settings.linked()),
+                new KeySets(),
+                new Fronting(fronted)),
             new Transfers(),
             new ReadLeases(settings.leaseTableBytes(), firstLoop),
             new WritePauses(),

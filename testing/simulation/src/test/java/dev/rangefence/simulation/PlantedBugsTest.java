@@ -239,7 +239,7 @@ class PlantedBugsTest {
   @Test
   void withAnOfferBesideAClaimAClientReadsAStalePage() {
     assertCaughtInPages(
-        new Mutant("cache.keys.writes.Claims", "anyChangesUnder", Mutant::returnFalse));
+        new Mutant("cache.keys.claims.Claims", "anyChangesUnder", Mutant::returnFalse));
   }
 
   @Test
@@ -271,14 +271,14 @@ class PlantedBugsTest {
   void withWritesFreeToPassAPrefixCheckItIsVoidByItsCommit() {
     assertCaught(
         "WHOLE_BATCH",
-        new Mutant("cache.keys.writes.Claims$Search", "findsAbove", Mutant::returnFalse));
+        new Mutant("cache.keys.claims.Claims$Search", "findsAbove", Mutant::returnFalse));
   }
 
   @Test
   void withWritesOfOtherKeysTakenIntoACommitAnAcknowledgedBatchIsLost() {
     assertCaught(
         "WHOLE_BATCH",
-        new Mutant("cache.keys.writes.Claims$Claim", "changesTheSameAs", Mutant::returnTrue));
+        new Mutant("cache.keys.claims.Claims$Claim", "changesTheSameAs", Mutant::returnTrue));
   }
 
   static void returnDone(CodeBuilder code) {

@@ -145,7 +145,7 @@ public final class Donor {
     List<Tenure.Run> tenures =
         released.getOrDefault(new Deed(copy.interval, succeeded.guard()), List.of());
     return new HandoverMessage.Changes(
-        tenures, written, shared.keySets().export(tenures, KEY_SET_BYTES));
+        tenures, written, shared.finder().keySets().export(tenures, KEY_SET_BYTES));
   }
 
   private void sendPage(Link<HandoverMessage> link, long call, HandoverMessage.Fetch fetch) {

@@ -84,9 +84,9 @@ public final class Shards {
       shards.add(
           new Shard(
               shared,
+              shards.size(),
               loop,
               stores.open(loop),
-              shared.entries().partition(shards.size()),
               keySetBytes / loops.size(),
               listingMemory,
               writeWindows,
@@ -255,8 +255,10 @@ public final class Shards {
     long rankNanos = sender.rankNanos(bytes, shared.clock().nanos());
     Runnable accept =
         () -> {
-          if (shard.writeWindowAt(position).isFull() && !transaction.changes().isEmpty()) {
-            QueuedWrite.await(shard, write, rankNanos, begin, why -> counted.accept(refusal(why)));
+          WriteWindow window = shard.writeWindowAt(position);
+          if (window.isFull() && !transaction.changes().isEmpty()) {
+            QueuedWrite.await(
+                shard.loop(), window, write, rankNanos, begin, why -> counted.accept(refusal(why)));
           } else {
             begin.run();
           }

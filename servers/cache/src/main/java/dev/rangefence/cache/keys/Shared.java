@@ -2,31 +2,21 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.keys.fronted.Fronting;
 import dev.rangefence.cache.keys.handover.Transfers;
+import dev.rangefence.cache.keys.reads.Finder;
 import dev.rangefence.cache.keys.reads.Hits;
-import dev.rangefence.cache.keys.reads.KeySets;
 import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.memory.Entries;
-import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.cache.stats.KeySamples;
 import dev.rangefence.cache.stats.Latencies;
-import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.time.Clock;
-import dev.rangefence.protocol.AskTable;
-import dev.rangefence.protocol.map.CacheServer;
-import dev.rangefence.protocol.map.RangeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The parts of a cache server that all its threads use. */
 public record Shared(
-    Ownership ownership,
-    Entries entries,
-    KeySets keySets,
-    Fronting fronting,
+    Finder finder,
     Transfers transfers,
     ReadLeases leases,
     WritePauses pauses,
@@ -38,61 +28,23 @@ public record Shared(
 
   /** Begins the lookups of one query. */
   public Hits hits() {
-    return new Hits(this);
+    return new Hits(finder);
   }
 
-  /** What hits and read leases rest on: {@link Ownership#lease}, and a fronted database's (F7). */
+  /** See {@link Finder#lease}. */
   public Lease lease() {
-    return fronting.limit(ownership.lease());
+    return finder.lease();
   }
 
-  /**
-   * What the cache knows of {@code key} in the tenure that holds it now: its entry's place, {@link
-   * Entries#ABSENT} (C9), or {@link Entries#NOWHERE}. This is the "same tenure" of C1, so the
-   * tenure is looked at last.
-   */
-  public long locate(Key key) {
-    return vouchFor(key.position(), key.hashCode(), Fronted.hasPrefix(key), entries.locate(key));
+  public Ownership ownership() {
+    return finder.ownership();
   }
 
-  /** The same, given the {@code place} that the index has just given for the key. */
-  public long vouchFor(AskTable keys, int index, long place) {
-    boolean underSql = Fronted.hasPrefix(keys.bytes(), keys.offset(index), keys.length(index));
-    return vouchFor(keys.position(index), keys.hash(index), underSql, place);
+  public Entries entries() {
+    return finder.entries();
   }
 
-  /** No absence under {@code sql/} is vouched for: its table may be fronted by now (F11). */
-  private long vouchFor(long position, int hash, boolean underSql, long place) {
-    long tenureId = ownership.unbrokenTenureIdAt(position);
-    if (tenureId == 0) {
-      return Entries.NOWHERE;
-    }
-    long label = underSql ? fronting.labelIn(tenureId) : tenureId;
-    if (place != Entries.NOWHERE && Hits.belongsTo(entries.at(place), label)) {
-      return underSql && entries.at(place).version().isAbsent() ? Entries.NOWHERE : place;
-    }
-    return !underSql
-            && keySets.ruleOut(position, hash, tenureId)
-            && ownership.unbrokenTenureIdAt(position) == tenureId
-        ? Entries.ABSENT
-        : Entries.NOWHERE;
-  }
-
-  @Nullable Entry find(Key key) {
-    return entryAt(locate(key));
-  }
-
-  public @Nullable Entry entryAt(long place) {
-    return place == Entries.NOWHERE ? null : entries.at(place);
-  }
-
-  /** Whether this server knows better than a map at {@code routedEpoch} who owns {@code key}. */
-  public boolean isElsewhere(Key key, long routedEpoch) {
-    RangeMap map = ownership.map();
-    CacheServer owner = map.ownerAt(key.position());
-    CacheServer self = ownership.self();
-    return map.epoch() > routedEpoch
-        && owner != null
-        && (self == null || !self.name().equals(owner.name()));
+  public Fronting fronting() {
+    return finder.fronting();
   }
 }

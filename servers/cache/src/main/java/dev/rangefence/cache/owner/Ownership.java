@@ -1,6 +1,7 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.ClusterVersion;
@@ -135,4 +136,14 @@ public interface Ownership extends AutoCloseable {
   /** Stops at once. Ranges that are still held pass on when the lease has run out. */
   @Override
   void close();
+
+  /** Whether this server knows better than a map at {@code routedEpoch} who owns {@code key}. */
+  default boolean isElsewhere(Key key, long routedEpoch) {
+    RangeMap map = map();
+    CacheServer owner = map.ownerAt(key.position());
+    CacheServer self = self();
+    return map.epoch() > routedEpoch
+        && owner != null
+        && (self == null || !self.name().equals(owner.name()));
+  }
 }

@@ -272,7 +272,7 @@ final class ReadCall {
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
       Key key = keys.copyKey(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
-      if (!owned && !request.deputy() && shared.isElsewhere(key, request.mapEpoch())) {
+      if (!owned && !request.deputy() && shared.ownership().isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
       } else if (overBudget && !keys.isRetried(index)) {

@@ -11,7 +11,7 @@ public final class PausedReader {
   private final Tenure tenure;
 
   public PausedReader(Shared shared, long position) {
-    sets = shared.keySets().at(position);
+    sets = shared.finder().keySets().at(position);
     tenure = shared.ownership().tenureAt(position);
   }
 

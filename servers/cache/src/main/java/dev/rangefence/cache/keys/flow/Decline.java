@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys.flow;
 
+import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Fronted;
@@ -35,6 +36,15 @@ public record Decline(Refusal refusal, String cause) {
       return new Decline(forGood ? Refusal.FORBIDDEN : Refusal.STORAGE_ERROR, cause);
     }
     return error.isOverloaded() ? OVERLOADED : new Decline(Refusal.UNAVAILABLE, cause);
+  }
+
+  /** As {@link #after}, and reports the failure unless storage was only busy. */
+  public static Decline report(Ownership ownership, long position, @Nullable Throwable failure) {
+    Decline why = after(failure);
+    if (!why.isOverload()) {
+      ownership.storageFailed(position);
+    }
+    return why;
   }
 
   public boolean isOverload() {

@@ -1,6 +1,6 @@
 package dev.rangefence.cache.keys.flow;
 
-import dev.rangefence.cache.keys.Shard;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
@@ -21,7 +21,7 @@ public final class QueuedWrite {
    */
   private static final long MAX_SILENT_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final Shard shard;
+  private final Loop loop;
   private final WriteWindow window;
   private final Consumer<Refusal> refuse;
   private final WriteWindow.Turn turn;
@@ -29,11 +29,16 @@ public final class QueuedWrite {
   private Timer timer = Timer.NONE;
 
   private QueuedWrite(
-      Shard shard, Request.Write write, long rankNanos, Runnable begin, Consumer<Refusal> refuse) {
-    long nowNanos = shard.loop().clock().nanos();
+      Loop loop,
+      WriteWindow window,
+      Request.Write write,
+      long rankNanos,
+      Runnable begin,
+      Consumer<Refusal> refuse) {
+    long nowNanos = loop.clock().nanos();
     long leftNanos = write.deadline().nanos() - nowNanos;
-    this.shard = shard;
-    this.window = shard.writeWindowAt(write.transaction().anyKey().position());
+    this.loop = loop;
+    this.window = window;
     this.refuse = refuse;
     // A write that is at storage when its caller's time ends has an unknown outcome.
     this.endNanos =
@@ -43,7 +48,7 @@ public final class QueuedWrite {
         window.await(
             rankNanos,
             WriteGate.bytesOf(write.transaction()),
-            shard.loop(),
+            loop,
             () -> {
               timer.cancel();
               begin.run();
@@ -52,17 +57,22 @@ public final class QueuedWrite {
 
   /** Later calls one of {@code begin} and {@code refuse}. */
   public static void await(
-      Shard shard, Request.Write write, long rankNanos, Runnable begin, Consumer<Refusal> refuse) {
-    new QueuedWrite(shard, write, rankNanos, begin, refuse).waitOn();
+      Loop loop,
+      WriteWindow window,
+      Request.Write write,
+      long rankNanos,
+      Runnable begin,
+      Consumer<Refusal> refuse) {
+    new QueuedWrite(loop, window, write, rankNanos, begin, refuse).waitOn();
   }
 
   private void waitOn() {
-    long waitNanos = Math.clamp(endNanos - shard.loop().clock().nanos(), 0, MAX_WAIT_NANOS);
-    timer = shard.loop().schedule(waitNanos, this::review);
+    long waitNanos = Math.clamp(endNanos - loop.clock().nanos(), 0, MAX_WAIT_NANOS);
+    timer = loop.schedule(waitNanos, this::review);
   }
 
   private void review() {
-    long nowNanos = shard.loop().clock().nanos();
+    long nowNanos = loop.clock().nanos();
     boolean silent = nowNanos - window.lastCommitNanos() >= MAX_WAIT_NANOS;
     if (silent && endNanos - nowNanos > 0) {
       waitOn();

@@ -1,8 +1,11 @@
 package dev.rangefence.cache.keys.flow;
 
-import dev.rangefence.cache.keys.Shard;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,14 +31,29 @@ public final class ReadQueues {
 
   private record Queued(Key key, StorageRead read, long sinceNanos) {}
 
-  private final Shard shard;
+  private final Loop loop;
+  private final LoopDelay delay;
+  private final Store store;
+  private final Ownership ownership;
+  private final Counters counters;
   private final ReadWindows windows;
   private final boolean deputy;
   private final Map<Integer, GroupQueue> byGroup = new HashMap<>();
   private int queued;
 
-  public ReadQueues(Shard shard, ReadWindows windows, boolean deputy) {
-    this.shard = shard;
+  public ReadQueues(
+      Loop loop,
+      LoopDelay delay,
+      Store store,
+      Ownership ownership,
+      Counters counters,
+      ReadWindows windows,
+      boolean deputy) {
+    this.loop = loop;
+    this.delay = delay;
+    this.store = store;
+    this.ownership = ownership;
+    this.counters = counters;
     this.windows = windows;
     this.deputy = deputy;
   }
@@ -43,12 +61,12 @@ public final class ReadQueues {
   /** Never answers inside this call. */
   public void read(Key key, StorageRead read) {
     byGroup
-        .computeIfAbsent(shard.store().groupOf(key.position()), GroupQueue::new)
+        .computeIfAbsent(store.groupOf(key.position()), GroupQueue::new)
         .add(new Queued(key, read, nowNanos()));
   }
 
   private long nowNanos() {
-    return shard.loop().clock().nanos();
+    return loop.clock().nanos();
   }
 
   private final class GroupQueue {
@@ -60,7 +78,7 @@ public final class ReadQueues {
 
     GroupQueue(int group) {
       this.window = windows.of(group);
-      this.turn = new ReadWindow.Turn(deputy, () -> shard.loop().execute(this::send));
+      this.turn = new ReadWindow.Turn(deputy, () -> loop.execute(this::send));
     }
 
     void add(Queued next) {
@@ -71,14 +89,14 @@ public final class ReadQueues {
         windows.noteOverload(nowNanos);
       }
       if (queued >= MAX_QUEUED || (overloaded && headNanos > FULL_NANOS)) {
-        shard.loop().execute(() -> shed(next.read()));
+        loop.execute(() -> shed(next.read()));
         return;
       }
       queue.add(next);
       queued++;
       if (!sendDue) {
         // Later, so that the misses of one turn of the loop take their permits together.
-        shard.loop().execute(this::send);
+        loop.execute(this::send);
         sendDue = true;
       }
     }
@@ -115,7 +133,7 @@ public final class ReadQueues {
     }
 
     private long headWaitNanos(long nowNanos) {
-      return shard.delay().netNanos(queue.element().sinceNanos(), nowNanos);
+      return delay.netNanos(queue.element().sinceNanos(), nowNanos);
     }
 
     private Queued remove() {
@@ -126,7 +144,7 @@ public final class ReadQueues {
     private void expireSoon(long nowNanos) {
       if (!expiryDue && !queue.isEmpty()) {
         long leftNanos = MAX_WAIT_NANOS - headWaitNanos(nowNanos);
-        shard.loop().schedule(Math.max(0, leftNanos), this::expire);
+        loop.schedule(Math.max(0, leftNanos), this::expire);
         expiryDue = true;
       }
     }
@@ -137,22 +155,23 @@ public final class ReadQueues {
     }
 
     private void send(Queued next, long nowNanos) {
-      shard.counters().add(Count.STORAGE_READS);
+      counters.add(Count.STORAGE_READS);
       next.read().sending();
       Futures.whenDone(
-          shard.store().readByLease(next.key(), next.read().nanosLeft(nowNanos)),
-          shard.loop(),
+          store.readByLease(next.key(), next.read().nanosLeft(nowNanos)),
+          loop,
           (stored, failure) -> end(next, nowNanos, stored, failure));
     }
 
     private void end(
         Queued sent, long sentNanos, @Nullable Stored stored, @Nullable Throwable failure) {
-      Decline why = stored == null ? shard.storageFailed(sent.key().position(), failure) : null;
+      Decline why =
+          stored == null ? Decline.report(ownership, sent.key().position(), failure) : null;
       boolean refused = why != null && why.isOverload();
       window.ended(
           turn,
           sentNanos,
-          shard.delay().netNanos(sentNanos, nowNanos()),
+          delay.netNanos(sentNanos, nowNanos()),
           stored == null ? 0 : stored.valueBytes(),
           why);
       if (stored != null || refused) {

@@ -1,15 +1,18 @@
 package dev.rangefence.cache.keys.fronted;
 
-import dev.rangefence.cache.keys.Shard;
-import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Futures;
 import dev.rangefence.cache.keys.flow.Reader;
+import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.memory.Partition;
 import dev.rangefence.cache.owner.Lease;
+import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Fronted;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.FrontedStore;
@@ -33,6 +36,20 @@ import org.jspecify.annotations.Nullable;
  * readers who came before that. Later ones wait for the next fill.
  */
 public final class FrontedKeys {
+  /** What fronted keys have in common with stored ones: lookups and hand-overs. */
+  public interface Memory {
+    /** Makes an entry of the key's hint, if its last owner vouches for it (M1). */
+    void adopt(Key key);
+
+    /** What a hit rests on (C1, F7). */
+    Lease lease();
+
+    @Nullable Entry find(Key key);
+
+    /** Tells the hand-overs under way that their copy of the key is void (M1). */
+    void willChange(Key key);
+  }
+
   /** One question to the database. A key has one out at most. */
   private static final class Flight {
     final List<Reader> readers;
@@ -53,18 +70,35 @@ public final class FrontedKeys {
     }
   }
 
-  private final Shard shard;
-  private final Shared shared;
+  private final Loop loop;
+  private final Tenancy tenancy;
+  private final Fronting fronting;
+  private final Partition partition;
+  private final Memory memory;
+  private final ReadLeases leases;
+  private final Counters counters;
   private final Map<Key, Flight> flights = new HashMap<>();
   private final Unreplicated unreplicated = new Unreplicated();
 
-  public FrontedKeys(Shard shard, Shared shared) {
-    this.shard = shard;
-    this.shared = shared;
+  public FrontedKeys(
+      Loop loop,
+      Tenancy tenancy,
+      Fronting fronting,
+      Partition partition,
+      Memory memory,
+      ReadLeases leases,
+      Counters counters) {
+    this.loop = loop;
+    this.tenancy = tenancy;
+    this.fronting = fronting;
+    this.partition = partition;
+    this.memory = memory;
+    this.leases = leases;
+    this.counters = counters;
   }
 
   public void read(Key key, List<Reader> readers) {
-    Decline objection = shard.isClosed() ? Decline.UNAVAILABLE : shared.fronting().objection();
+    Decline objection = tenancy.isClosed() ? Decline.UNAVAILABLE : fronting.objection();
     if (objection != null) {
       readers.forEach(reader -> reader.declined(objection));
     } else if (!readers.isEmpty() && !answerFromMemory(key, readers)) {
@@ -79,9 +113,9 @@ public final class FrontedKeys {
   }
 
   private boolean answerFromMemory(Key key, List<Reader> readers) {
-    shard.hints().adopt(key);
-    Lease lease = shared.lease();
-    Entry entry = shard.find(key);
+    memory.adopt(key);
+    Lease lease = memory.lease();
+    Entry entry = memory.find(key);
     if (entry == null || !lease.isValid()) {
       return false;
     }
@@ -93,14 +127,13 @@ public final class FrontedKeys {
   }
 
   private void send(Key key, List<Reader> readers) {
-    Fronting fronting = shared.fronting();
     Flight flight =
-        new Flight(readers, fronting.generationFor(key), shard.unbrokenTenureAt(key.position()));
+        new Flight(readers, fronting.generationFor(key), tenancy.unbrokenTenureAt(key.position()));
     flights.put(key, flight);
-    shard.counters().add(Count.STORAGE_READS);
+    counters.add(Count.STORAGE_READS);
     Futures.whenDone(
         fronting.store().fill(key),
-        shard.loop(),
+        loop,
         (filled, failure) -> {
           flights.remove(key);
           if (filled == null) {
@@ -120,13 +153,13 @@ public final class FrontedKeys {
     boolean kept =
         tenure != null
             && flight.wasProbedFree(filled)
-            && shard.isUnbroken(tenure, key.position())
+            && tenancy.isUnbroken(tenure, key.position())
             && unreplicated.admit(key, label, filled);
-    Stored stored = new Stored(Fronted.freshVersion(kept, shard.loop().random()), filled.value());
+    Stored stored = new Stored(Fronted.freshVersion(kept, loop.random()), filled.value());
     // It has no age: a commit may have ended just before the probe.
-    long nowNanos = shard.loop().clock().nanos();
+    long nowNanos = loop.clock().nanos();
     if (kept) {
-      shard.partition().put(key, stored.version(), stored.value(), nowNanos, label, 0);
+      partition.put(key, stored.version(), stored.value(), nowNanos, label, 0);
     }
     flight.readers.forEach(reader -> reader.found(stored, nowNanos));
   }
@@ -136,21 +169,21 @@ public final class FrontedKeys {
    * if this server was the owner (C1), so that no other can have the key.
    */
   public CompletableFuture<Boolean> drop(Key key) {
-    Tenure tenure = shard.unbrokenTenureAt(key.position());
+    Tenure tenure = tenancy.unbrokenTenureAt(key.position());
     if (tenure == null) {
       return CompletableFuture.completedFuture(false);
     }
     tellHandOvers(key);
-    shard.partition().remove(key);
+    partition.remove(key);
     voidFill(key);
     unreplicated.forget(key);
-    boolean owned = shard.mayAnswer(tenure, key.position());
+    boolean owned = tenancy.mayAnswer(tenure, key.position());
     return recall(key).thenApply(_ -> owned);
   }
 
   /** M1 counts a drop as a write. */
   private void tellHandOvers(Key key) {
-    shard.hints().willWrite(key);
+    memory.willChange(key);
   }
 
   private void voidFill(Key key) {
@@ -164,8 +197,8 @@ public final class FrontedKeys {
    * With the entry gone, no lease is granted until a later fill, so the key need not stay blocked.
    */
   private CompletableFuture<Void> recall(Key key) {
-    CompletableFuture<Void> recalled = shard.leases().block(key);
-    shard.leases().unblock(key);
+    CompletableFuture<Void> recalled = leases.block(key);
+    leases.unblock(key);
     return recalled;
   }
 }

@@ -2,6 +2,7 @@ package dev.rangefence.cache.keys.handover;
 
 import dev.rangefence.cache.keys.fronted.Fronting;
 import dev.rangefence.cache.keys.reads.KeySet;
+import dev.rangefence.cache.keys.reads.KeySetLoader;
 import dev.rangefence.cache.keys.reads.KnownHashes;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Tenure;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * and each has logged its writes from before the hint was read. So an arrival must be made before
  * the install is answered.
  */
-public final class Arrival {
+public final class Arrival implements KeySetLoader.Bequest {
   /** {@code written} is sorted. */
   @SuppressWarnings("ArrayRecordComponent") // It is private, and never compared.
   private record Succession(List<Tenure.Run> from, int[] written, Tenure to) {}
@@ -74,6 +75,7 @@ public final class Arrival {
   }
 
   /** Completes {@code set} with the last owner's keys and this server's writes, if it can. */
+  @Override
   public synchronized boolean bequeath(KeySet set) {
     int[] table = keySets.remove(set.part());
     int[] written = ownWrites.hashes();
@@ -95,6 +97,7 @@ public final class Arrival {
     return closed ? 0 : labels.computeIfAbsent(sendersTenureId, _ -> transfers.newLabel(this));
   }
 
+  @Override
   public synchronized boolean isSettled() {
     return closed || succession != null;
   }

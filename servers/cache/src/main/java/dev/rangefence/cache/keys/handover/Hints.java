@@ -1,21 +1,30 @@
 package dev.rangefence.cache.keys.handover;
 
-import dev.rangefence.cache.keys.Shard;
 import dev.rangefence.cache.keys.flow.Futures;
+import dev.rangefence.cache.keys.fronted.Fronting;
 import dev.rangefence.cache.keys.reads.Fill;
 import dev.rangefence.cache.keys.reads.Hits;
+import dev.rangefence.cache.keys.reads.KeyStates;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.memory.Partition;
 import dev.rangefence.cache.memory.Slices;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.Stored;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -44,7 +53,16 @@ public final class Hints {
     boolean running;
   }
 
-  private final Shard shard;
+  private final Loop loop;
+  private final Tenancy tenancy;
+  private final Ownership ownership;
+  private final Store store;
+  private final Entries entries;
+  private final Partition partition;
+  private final KeyStates states;
+  private final Transfers transfers;
+  private final Fronting fronting;
+  private final Counters counters;
   private final Sweep checks = new Sweep();
   private final Sweep purges = new Sweep();
 
@@ -56,26 +74,46 @@ public final class Hints {
 
   private int lateChecks;
 
-  public Hints(Shard shard) {
-    this.shard = shard;
+  public Hints(
+      Loop loop,
+      Tenancy tenancy,
+      Ownership ownership,
+      Store store,
+      Entries entries,
+      Partition partition,
+      KeyStates states,
+      Transfers transfers,
+      Fronting fronting,
+      Counters counters) {
+    this.loop = loop;
+    this.tenancy = tenancy;
+    this.ownership = ownership;
+    this.store = store;
+    this.entries = entries;
+    this.partition = partition;
+    this.states = states;
+    this.transfers = transfers;
+    this.fronting = fronting;
+    this.counters = counters;
   }
 
-  /** Call it before a write to {@code key} is sent. */
-  public void willWrite(Key key) {
-    shard.transfers().willWrite(key);
+  /** Keeps what this server has read as a deputy. */
+  public void keep(Key key, Stored stored, long ageNanos) {
+    Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
+    add(List.of(new Hint(key, stored.version(), value, ageNanos, (byte) 0, 0)), null);
   }
 
   /** Stores hints. Those whose guard is already in are adopted, or checked by storage. */
   public void add(List<Hint> hints, @Nullable Arrival arrival) {
-    long nowNanos = shard.loop().clock().nanos();
+    long nowNanos = loop.clock().nanos();
     for (Hint hint : hints) {
-      if (!shard.isClosed() && isWanted(hint)) {
+      if (!tenancy.isClosed() && isWanted(hint)) {
         Bytes value = hint.version().isAbsent() ? null : (Bytes) hint.value();
         int uses = Math.clamp(hint.uses(), 0, Entry.MAX_USES);
         long sinceNanos = nowNanos - hint.ageNanos();
         long label = arrival == null ? NO_TENURE : arrival.labelOf(hint.tenureId());
-        shard.partition().put(hint.key(), hint.version(), value, sinceNanos, label, uses);
-        Entry entry = shard.entries().find(hint.key());
+        partition.put(hint.key(), hint.version(), value, sinceNanos, label, uses);
+        Entry entry = entries.find(hint.key());
         if (entry != null && needsCheck(entry)) {
           noteLate(hint.key());
         }
@@ -86,7 +124,7 @@ public final class Hints {
 
   /** Lets a read find its hint adopted, without waiting for the sweep. */
   public void adopt(Key key) {
-    Entry entry = shard.isClosed() ? null : shard.entries().find(key);
+    Entry entry = tenancy.isClosed() ? null : entries.find(key);
     if (entry != null) {
       needsCheck(entry);
     }
@@ -97,12 +135,12 @@ public final class Hints {
    * check. It is not while its arrival awaits the last owner's word, which brings another sweep.
    */
   private boolean needsCheck(Entry entry) {
-    Tenure tenure = shard.unbrokenTenureAt(entry.position());
-    boolean fronted = tenure != null && shard.fronting().covers(entry);
+    Tenure tenure = tenancy.unbrokenTenureAt(entry.position());
+    boolean fronted = tenure != null && fronting.covers(entry);
     if (tenure == null || Hits.belongsTo(entry, labelIn(tenure.id(), fronted))) {
       return false;
     }
-    Arrival arrival = shard.transfers().arrivalLabelled(entry.tenureId());
+    Arrival arrival = transfers.arrivalLabelled(entry.tenureId());
     if (arrival == null) {
       return !fronted; // Storage knows no version of a fronted key.
     }
@@ -110,14 +148,14 @@ public final class Hints {
     long label = labelIn(tenure.id(), fronted);
     if (settled && arrival.vouchesFor(entry, tenure, label ^ tenure.id())) {
       entry.setTenureId(label);
-      shard.counters().add(Count.HANDOVER_ADOPTED);
+      counters.add(Count.HANDOVER_ADOPTED);
       return false;
     }
     return settled && !fronted;
   }
 
   private long labelIn(long tenureId, boolean fronted) {
-    return fronted ? shard.fronting().labelIn(tenureId) : tenureId;
+    return fronted ? fronting.labelIn(tenureId) : tenureId;
   }
 
   private void noteLate(Key key) {
@@ -148,18 +186,16 @@ public final class Hints {
       check(
           keys,
           () ->
-              shard
-                  .loop()
-                  .execute(() -> {
-                    lateChecks--;
-                    checkLate();
-                  }));
+              loop.execute(() -> {
+                lateChecks--;
+                checkLate();
+              }));
     }
   }
 
   private boolean isWanted(Hint hint) {
-    Entry entry = shard.entries().find(hint.key());
-    return !shard.isBusy(hint.key()) && (entry == null || !isCurrent(entry));
+    Entry entry = entries.find(hint.key());
+    return !states.isBusy(hint.key()) && (entry == null || !isCurrent(entry));
   }
 
   /** Adopts the hints in {@code part}, whose guard is in, or has storage check them. */
@@ -176,7 +212,7 @@ public final class Hints {
     sweep.parts.add(part);
     if (!sweep.running) {
       sweep.running = true;
-      shard.loop().execute(step);
+      loop.execute(step);
     }
   }
 
@@ -191,15 +227,14 @@ public final class Hints {
     List<Key> leftOver = new ArrayList<>();
     collect(
         purges,
-        entry ->
-            entry.tenureId() > NO_TENURE && shard.ownership().tenureAt(entry.position()) == null,
+        entry -> entry.tenureId() > NO_TENURE && ownership.tenureAt(entry.position()) == null,
         entry -> leftOver.add(entry.copyKey()));
-    leftOver.forEach(shard.partition()::remove);
+    leftOver.forEach(partition::remove);
     goOn(purges, this::purgeSome);
   }
 
   private void collect(Sweep sweep, Predicate<Entry> wanted, Consumer<Entry> sink) {
-    if (shard.isClosed()) {
+    if (tenancy.isClosed()) {
       sweep.parts.clear();
     }
     int[] found = {0};
@@ -207,18 +242,16 @@ public final class Hints {
         scans < SCANS_PER_TURN && found[0] < KEYS_PER_CHECK && !sweep.parts.isEmpty();
         scans++) {
       sweep.cursor =
-          shard
-              .entries()
-              .scan(
-                  sweep.parts.element(),
-                  sweep.cursor,
-                  entry -> {
-                    if (wanted.test(entry)) {
-                      sink.accept(entry);
-                      found[0]++;
-                    }
-                    return found[0] < KEYS_PER_CHECK;
-                  });
+          entries.scan(
+              sweep.parts.element(),
+              sweep.cursor,
+              entry -> {
+                if (wanted.test(entry)) {
+                  sink.accept(entry);
+                  found[0]++;
+                }
+                return found[0] < KEYS_PER_CHECK;
+              });
       if (sweep.cursor == Entries.SCAN_OVER) {
         sweep.parts.remove();
         sweep.cursor = Entries.SCAN_START;
@@ -230,7 +263,7 @@ public final class Hints {
   private void goOn(Sweep sweep, Runnable step) {
     sweep.running = !sweep.parts.isEmpty();
     if (sweep.running) {
-      shard.loop().schedule(1, step);
+      loop.schedule(1, step);
     }
   }
 
@@ -238,21 +271,21 @@ public final class Hints {
     List<Key> keys = new ArrayList<>();
     List<Fill> fills = new ArrayList<>();
     for (Key key : candidates) {
-      Tenure tenure = shard.unbrokenTenureAt(key.position());
-      Entry entry = tenure == null ? null : shard.entries().find(key);
-      if (tenure != null && entry != null && !isCurrent(entry) && !shard.isBusy(key)) {
+      Tenure tenure = tenancy.unbrokenTenureAt(key.position());
+      Entry entry = tenure == null ? null : entries.find(key);
+      if (tenure != null && entry != null && !isCurrent(entry) && !states.isBusy(key)) {
         keys.add(key);
-        fills.add(shard.stateOf(key, tenure).startFill());
+        fills.add(states.of(key, tenure).startFill());
       }
     }
     if (keys.isEmpty()) {
       done.run();
       return;
     }
-    shard.counters().add(Count.HANDOVER_CHECKS, keys.size());
+    counters.add(Count.HANDOVER_CHECKS, keys.size());
     Futures.whenDone(
-        shard.store().versions(keys),
-        shard.loop(),
+        store.versions(keys),
+        loop,
         (versions, _) -> {
           for (int i = 0; i < fills.size(); i++) {
             fills.get(i).checked(versions == null ? null : versions.get(i));
@@ -262,8 +295,7 @@ public final class Hints {
   }
 
   private boolean isCurrent(Entry entry) {
-    Tenure tenure = shard.ownership().tenureAt(entry.position());
-    return tenure != null
-        && Hits.belongsTo(entry, labelIn(tenure.id(), shard.fronting().covers(entry)));
+    Tenure tenure = ownership.tenureAt(entry.position());
+    return tenure != null && Hits.belongsTo(entry, labelIn(tenure.id(), fronting.covers(entry)));
   }
 }

@@ -28,7 +28,8 @@ public final class Transfers {
     return log;
   }
 
-  void willWrite(Key key) {
+  /** Call it before a write to {@code key} is sent. */
+  public void willWrite(Key key) {
     for (WriteLog log : logs.near(key.position())) {
       log.willWrite(key);
     }

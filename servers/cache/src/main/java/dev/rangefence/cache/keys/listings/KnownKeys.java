@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys.listings;
 
+import dev.rangefence.cache.keys.claims.SortKey;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Invariant;

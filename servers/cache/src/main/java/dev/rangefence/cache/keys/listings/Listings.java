@@ -1,11 +1,17 @@
 package dev.rangefence.cache.keys.listings;
 
-import dev.rangefence.cache.keys.Shard;
+import dev.rangefence.cache.keys.claims.Claims;
+import dev.rangefence.cache.keys.claims.SortKey;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.PageReader;
-import dev.rangefence.cache.keys.writes.Claims;
-import dev.rangefence.cache.keys.writes.Commit;
+import dev.rangefence.cache.keys.flow.StorageSilence;
+import dev.rangefence.cache.keys.reads.RecentWrites;
+import dev.rangefence.cache.keys.reads.Sightings;
+import dev.rangefence.cache.memory.Partition;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
@@ -14,9 +20,11 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.internal.KeyHashes;
 import dev.rangefence.core.internal.Raw;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +53,13 @@ import org.jspecify.annotations.Nullable;
 public final class Listings {
   private static final Duration MAX_LULL_WAIT = Duration.ofMillis(25);
 
-  private final Shard shard;
+  private final Loop loop;
+  private final Tenancy tenancy;
+  private final Partition partition;
+  private final Claims claims;
+  private final StorageSilence silence;
+  private final RecentWrites recentWrites;
+  private final Counters counters;
   private final ListingMemory memory;
   private final KnownKeys known;
   private final PageFetches fetches;
@@ -55,16 +69,43 @@ public final class Listings {
   private final Map<SortKey, Lull> lulls = new HashMap<>();
   private final AtomicBoolean trimDue = new AtomicBoolean();
 
+  /** What storage holds of a commit that has ended. */
+  public enum Outcome {
+    APPLIED,
+    NOT_APPLIED,
+    UNKNOWN
+  }
+
   /** A page, and who waits for it. */
   private record Asked(PageRequest request, PageReader reader) {}
 
-  public Listings(Shard shard, ListingMemory memory) {
-    this.shard = shard;
+  public Listings(
+      Loop loop,
+      Tenancy tenancy,
+      Partition partition,
+      Claims claims,
+      StorageSilence silence,
+      RecentWrites recentWrites,
+      Counters counters,
+      Ownership ownership,
+      Store store,
+      Sightings sightings,
+      PrefixLeases leases,
+      ListingMemory memory) {
+    this.loop = loop;
+    this.tenancy = tenancy;
+    this.partition = partition;
+    this.claims = claims;
+    this.silence = silence;
+    this.recentWrites = recentWrites;
+    this.counters = counters;
     this.memory = memory;
     this.known = new KnownKeys(this::charge);
-    this.turns = new PageTurns(shard);
-    this.fetches = new PageFetches(shard, this, known, turns);
-    this.leases = new PrefixLeases(shard);
+    this.turns = new PageTurns(loop);
+    this.fetches =
+        new PageFetches(
+            loop, tenancy, ownership, store, recentWrites, sightings, counters, this, known, turns);
+    this.leases = leases;
     memory.addShard(this::trimSoon);
   }
 
@@ -73,23 +114,23 @@ public final class Listings {
   }
 
   public void list(PageRequest request, PageReader reader) {
-    if (shard.isClosed()) {
+    if (tenancy.isClosed()) {
       reader.declined(Decline.UNAVAILABLE);
       return;
     }
-    Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
+    Tenure tenure = tenancy.unbrokenTenureAt(request.prefix().position());
     KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
     long position = request.prefix().position();
-    if (tenure == null && !shard.silence().watchesUnowned(position)) {
+    if (tenure == null && !silence.watchesUnowned(position)) {
       fetches.bypass(request, reader);
-    } else if (tenure == null || !shard.mayAnswer(tenure, position)) {
-      shard.silence().list(position, reader, miss -> fetches.bypass(request, miss));
+    } else if (tenure == null || !tenancy.mayAnswer(tenure, position)) {
+      silence.list(position, reader, miss -> fetches.bypass(request, miss));
     } else if (found == null) {
-      shard.silence().list(position, reader, miss -> fetches.fill(request, miss));
+      silence.list(position, reader, miss -> fetches.fill(request, miss));
     } else if (hasMarkedKey(tenure, request, found)) {
-      shard.silence().list(position, reader, miss -> awaitLull(tenure, new Asked(request, miss)));
+      silence.list(position, reader, miss -> awaitLull(tenure, new Asked(request, miss)));
     } else {
-      shard.counters().add(Count.LISTING_HITS);
+      counters.add(Count.LISTING_HITS);
       answer(request, found, reader);
     }
   }
@@ -102,18 +143,14 @@ public final class Listings {
     turns.hand(reader, found.page(), found.sinceNanos());
   }
 
-  public PrefixLeases leases() {
-    return leases;
-  }
-
   /** The page as it is in memory, if that may be served now. */
   KnownKeys.@Nullable Found servable(PageRequest request) {
-    Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
+    Tenure tenure = tenancy.unbrokenTenureAt(request.prefix().position());
     KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
     return tenure != null
             && found != null
             && !hasMarkedKey(tenure, request, found)
-            && shard.mayAnswer(tenure, request.prefix().position())
+            && tenancy.mayAnswer(tenure, request.prefix().position())
         ? found
         : null;
   }
@@ -152,23 +189,23 @@ public final class Listings {
   }
 
   /** Call it once no attempt at {@code write} can still land, or its tenure has ended. */
-  public void wrote(Tenure tenure, Write write, Commit.Outcome outcome) {
+  public void wrote(Tenure tenure, Write write, Outcome outcome) {
     for (Change change : write.changes()) {
       if (!mayBeListed(change.key())) {
         continue;
       }
       SortKey key = SortKey.at(tenure.id(), change.key());
       marked.remove(key);
-      if (outcome == Commit.Outcome.APPLIED) {
+      if (outcome == Outcome.APPLIED) {
         Version version = change.value() == null ? Version.ABSENT : write.version();
-        known.set(tenure.id(), change.key(), version, shard.loop().clock().nanos());
+        known.set(tenure.id(), change.key(), version, loop.clock().nanos());
         fetches.noteCommit(tenure, change.key(), version);
-      } else if (outcome == Commit.Outcome.UNKNOWN) {
+      } else if (outcome == Outcome.UNKNOWN) {
         known.forget(key);
         fetches.noteUnknown(change.key());
       }
     }
-    shard.recentWrites().ended(Long.hashCode(write.position()));
+    recentWrites.ended(Long.hashCode(write.position()));
     keepWithinLimit();
   }
 
@@ -178,7 +215,7 @@ public final class Listings {
         SortKey.belowAll(interval.first()),
         SortKey.aboveAll(interval.last()),
         start -> {
-          Tenure tenure = shard.unbrokenTenureAt(start.position());
+          Tenure tenure = tenancy.unbrokenTenureAt(start.position());
           return tenure == null || tenure.id() != start.tenureId();
         });
   }
@@ -196,18 +233,16 @@ public final class Listings {
 
   private void trimSoon() {
     if (trimDue.compareAndSet(false, true)) {
-      shard
-          .loop()
-          .execute(() -> {
-            trimDue.set(false);
-            trim();
-          });
+      loop.execute(() -> {
+        trimDue.set(false);
+        trim();
+      });
     }
   }
 
   private void charge(long bytes) {
     memory.charge(bytes);
-    shard.partition().chargeHeap(bytes);
+    partition.chargeHeap(bytes);
   }
 
   public void checkInvariants() {
@@ -224,15 +259,13 @@ public final class Listings {
     Lull(SortKey name, Prefix prefix) {
       this.name = name;
       this.claim =
-          shard
-              .claims()
-              .create(
-                  name.tenureId(), prefix.position(), Set.of(), List.of(), List.of(prefix), this);
+          claims.create(
+              name.tenureId(), prefix.position(), Set.of(), List.of(), List.of(prefix), this);
     }
 
     void start() {
       lulls.put(name, this);
-      stall = shard.loop().schedule(MAX_LULL_WAIT, this::stalled);
+      stall = loop.schedule(MAX_LULL_WAIT, this::stalled);
       claim.submit();
     }
 

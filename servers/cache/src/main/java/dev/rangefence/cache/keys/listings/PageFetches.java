@@ -1,17 +1,23 @@
 package dev.rangefence.cache.keys.listings;
 
-import dev.rangefence.cache.keys.Shard;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Futures;
 import dev.rangefence.cache.keys.flow.PageReader;
+import dev.rangefence.cache.keys.reads.RecentWrites;
+import dev.rangefence.cache.keys.reads.Sightings;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.StampedPage;
+import dev.rangefence.store.Store;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,15 +44,37 @@ final class PageFetches {
   /** Keys that an owner fetches beyond a page, so that a few deletes leave the page known. */
   private static final int READ_AHEAD = 24;
 
-  private final Shard shard;
+  private final Loop loop;
+  private final Tenancy tenancy;
+  private final Ownership ownership;
+  private final Store store;
+  private final RecentWrites recentWrites;
+  private final Sightings sightings;
+  private final Counters counters;
   private final Listings listings;
   private final KnownKeys known;
   private final PageTurns turns;
   private final Map<PageRequest, Fetch> out = new LinkedHashMap<>();
 
-  PageFetches(Shard shard, Listings listings, KnownKeys known, PageTurns turns) {
+  PageFetches(
+      Loop loop,
+      Tenancy tenancy,
+      Ownership ownership,
+      Store store,
+      RecentWrites recentWrites,
+      Sightings sightings,
+      Counters counters,
+      Listings listings,
+      KnownKeys known,
+      PageTurns turns) {
     this.turns = turns;
-    this.shard = shard;
+    this.loop = loop;
+    this.tenancy = tenancy;
+    this.ownership = ownership;
+    this.store = store;
+    this.recentWrites = recentWrites;
+    this.sightings = sightings;
+    this.counters = counters;
     this.listings = listings;
     this.known = known;
   }
@@ -72,7 +100,7 @@ final class PageFetches {
     if (fetch == null) {
       fetch = new Fetch(request);
       out.put(request, fetch);
-      shard.loop().execute(fetch::send); // Later, so that readers who start over share it.
+      loop.execute(fetch::send); // Later, so that readers who start over share it.
     }
     (fetch.sent ? fetch.lateReaders : fetch.readers).add(reader);
     fetch.needsStamp |= needsStamp;
@@ -113,29 +141,28 @@ final class PageFetches {
 
     void send() {
       sent = true;
-      if (shard.isClosed()) {
+      if (tenancy.isClosed()) {
         decline(Decline.UNAVAILABLE);
         return;
       }
-      shard.counters().add(Count.STORAGE_LISTINGS);
+      counters.add(Count.STORAGE_LISTINGS);
       Key prefix = request.prefix().asKey();
       if (needsStamp) {
-        await(
-            shard.store().listStamped(prefix, request.after(), request.limit() + 1), this::stamped);
+        await(store.listStamped(prefix, request.after(), request.limit() + 1), this::stamped);
       } else {
-        filling = shard.unbrokenTenureAt(prefix.position());
+        filling = tenancy.unbrokenTenureAt(prefix.position());
         int limit = request.limit() + (filling == null ? 0 : READ_AHEAD);
-        await(shard.store().list(prefix, request.after(), limit), this::listed);
+        await(store.list(prefix, request.after(), limit), this::listed);
       }
     }
 
     private <T> void await(CompletableFuture<T> answer, Consumer<T> onAnswer) {
       Futures.whenDone(
           answer,
-          shard.loop(),
+          loop,
           (result, failure) -> {
             if (result == null) {
-              decline(shard.storageFailed(request.prefix().position(), failure));
+              decline(Decline.report(ownership, request.prefix().position(), failure));
             } else {
               onAnswer.accept(result);
             }
@@ -154,7 +181,7 @@ final class PageFetches {
       KeyPage page = KeyPage.of(answer.page().entries(), request.limit());
       Key after = request.after();
       int bytes = request.prefix().asKey().length() + (after == null ? 0 : after.length());
-      long sinceNanos = shard.sightings().sinceNanos(request, bytes, answer.absences(), contents);
+      long sinceNanos = sightings.sinceNanos(request, bytes, answer.absences(), contents);
       end(reader -> turns.hand(reader, page, sinceNanos));
     }
 
@@ -167,7 +194,7 @@ final class PageFetches {
             page.entries().size() > request.limit()
                 ? KeyPage.of(page.entries(), request.limit())
                 : page;
-        long nowNanos = shard.loop().clock().nanos();
+        long nowNanos = loop.clock().nanos();
         end(reader -> turns.hand(reader, asked, nowNanos));
       } else {
         end(reader -> listings.answer(request, found, reader));
@@ -187,11 +214,11 @@ final class PageFetches {
 
     private void learn(KeyPage page) {
       Tenure tenure = filling;
-      if (tenure != null && shard.isUnbroken(tenure, request.prefix().position())) {
+      if (tenure != null && tenancy.isUnbroken(tenure, request.prefix().position())) {
         int hash = Long.hashCode(request.prefix().position());
-        long sinceNanos = shard.recentWrites().unchangedSinceNanos(hash, tenure);
+        long sinceNanos = recentWrites.unchangedSinceNanos(hash, tenure);
         known.learn(tenure.id(), request, page, sinceNanos);
-        replayCommits(tenure, shard.loop().clock().nanos());
+        replayCommits(tenure, loop.clock().nanos());
       }
     }
 

@@ -1,8 +1,8 @@
 package dev.rangefence.cache.keys.listings;
 
-import dev.rangefence.cache.keys.Shard;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.PageReader;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.KeyPage;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -25,14 +25,14 @@ final class PageTurns {
 
   private record Waiting(PageReader reader, Runnable list) {}
 
-  private final Shard shard;
+  private final Loop loop;
   private final SequencedMap<Object, Queue<Waiting>> byLink = new LinkedHashMap<>();
 
   /** While it is past {@link #TURN_BYTES}, the timer for the next turn is set. */
   private long spentBytes;
 
-  PageTurns(Shard shard) {
-    this.shard = shard;
+  PageTurns(Loop loop) {
+    this.loop = loop;
   }
 
   /** Runs {@code list} in the reader's turn, unless nobody waits for the page by then. */
@@ -65,7 +65,7 @@ final class PageTurns {
       spentBytes += row.key().length() + ROW_COST_BYTES;
     }
     if (wasInTurn && spentBytes >= TURN_BYTES) {
-      shard.loop().schedule(0, this::nextTurn); // A loop reads its sockets before it runs a timer.
+      loop.schedule(0, this::nextTurn); // A loop reads its sockets before it runs a timer.
     }
   }
 
@@ -82,6 +82,6 @@ final class PageTurns {
   }
 
   private boolean isAbandoned(PageReader reader) {
-    return reader.nanosLeft(shard.loop().clock().nanos()) <= 0;
+    return reader.nanosLeft(loop.clock().nanos()) <= 0;
   }
 }

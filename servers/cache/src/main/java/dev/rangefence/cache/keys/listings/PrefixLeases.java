@@ -1,7 +1,9 @@
 package dev.rangefence.cache.keys.listings;
 
-import dev.rangefence.cache.keys.Shard;
+import dev.rangefence.cache.keys.claims.Claims;
 import dev.rangefence.cache.keys.flow.PageReader;
+import dev.rangefence.cache.leases.ReadLeases;
+import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.KeyHashes;
@@ -35,7 +37,9 @@ public final class PrefixLeases {
 
   private static final int BUCKETS = 4096;
 
-  private final Shard shard;
+  private final Ownership ownership;
+  private final Claims claims;
+  private final ReadLeases leases;
 
   /** By position, the lengths of the prefixes that have ever been offered. */
   private final @Nullable BitSet[] lengths = new BitSet[BUCKETS];
@@ -43,8 +47,10 @@ public final class PrefixLeases {
   /** By the hash of a prefix, how often it has been recalled. */
   private final AtomicLongArray recallCounts = new AtomicLongArray(BUCKETS);
 
-  PrefixLeases(Shard shard) {
-    this.shard = shard;
+  public PrefixLeases(Ownership ownership, Claims claims, ReadLeases leases) {
+    this.ownership = ownership;
+    this.claims = claims;
+    this.leases = leases;
   }
 
   /** Makes {@code reader} an offer if it can, for a page that has been found a hit in this turn. */
@@ -53,7 +59,7 @@ public final class PrefixLeases {
     if (!reader.wantsLease()
         || request.after() != null
         || prefix.asKey().length() > MAX_PREFIX_BYTES
-        || shard.claims().anyChangesUnder(tenureId, prefix)) {
+        || claims.anyChangesUnder(tenureId, prefix)) {
       return;
     }
     long position = prefix.position();
@@ -73,8 +79,7 @@ public final class PrefixLeases {
   }
 
   private boolean isServedIn(long tenureId, long position) {
-    return shard.ownership().isServing(position)
-        && shard.ownership().unbrokenTenureIdAt(position) == tenureId;
+    return ownership.isServing(position) && ownership.unbrokenTenureIdAt(position) == tenureId;
   }
 
   /**
@@ -90,8 +95,8 @@ public final class PrefixLeases {
     }
     for (Key prefix : prefixesOf(keys, offered)) {
       recallCounts.incrementAndGet(bucketOf(prefix.hashCode()));
-      CompletableFuture<?> recall = shard.leases().block(prefix);
-      shard.leases().unblock(prefix);
+      CompletableFuture<?> recall = leases.block(prefix);
+      leases.unblock(prefix);
       if (!recall.isDone()) {
         recalls.add(recall);
       }

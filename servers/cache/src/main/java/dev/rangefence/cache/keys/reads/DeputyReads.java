@@ -1,30 +1,32 @@
 package dev.rangefence.cache.keys.reads;
 
-import dev.rangefence.cache.keys.Shard;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.ReadQueues;
 import dev.rangefence.cache.keys.flow.Reader;
 import dev.rangefence.cache.keys.flow.StorageRead;
-import dev.rangefence.cache.keys.handover.Hint;
+import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.owner.Tenancy;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stamp;
+import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers reads on storage's word, with no claim to the key (C2). On the shard's loop.
+ * Answers reads on storage's word, whoever owns the key (C2). On the shard's loop.
  *
  * <p>A reader may share only a question that is sent after it arrived, since a write may have been
  * acknowledged in between. So readers gather while one round is out, and go together in the next. A
@@ -42,19 +44,42 @@ public final class DeputyReads {
   /** Each batch costs every storage group a message and a wake-up, however small it is. */
   private static final long CHECK_GAP_NANOS = 5_000_000;
 
-  private final Shard shard;
+  /** Takes what was read, to keep as a hint (L9). */
+  public interface HintKeeper {
+    void keep(Key key, Stored stored, long ageNanos);
+  }
+
+  private final Loop loop;
+  private final Tenancy tenancy;
+  private final Entries entries;
+  private final Sightings sightings;
+  private final HintKeeper hints;
+  private final Counters counters;
   private final ReadQueues values;
   private final VersionChecks versions;
   private final Map<Key, Rounds> byKey = new HashMap<>();
 
-  public DeputyReads(Shard shard, ReadQueues values) {
-    this.shard = shard;
+  public DeputyReads(
+      Loop loop,
+      Tenancy tenancy,
+      Entries entries,
+      Sightings sightings,
+      HintKeeper hints,
+      Counters counters,
+      Store store,
+      ReadQueues values) {
+    this.loop = loop;
+    this.tenancy = tenancy;
+    this.entries = entries;
+    this.sightings = sightings;
+    this.hints = hints;
+    this.counters = counters;
     this.values = values;
-    this.versions = new VersionChecks(shard, CONCURRENT_CHECKS, CHECK_GAP_NANOS);
+    this.versions = new VersionChecks(loop, store, counters, CONCURRENT_CHECKS, CHECK_GAP_NANOS);
   }
 
   public void read(Key key, Reader reader) {
-    if (reader.nanosLeft(shard.loop().clock().nanos()) <= 0) {
+    if (reader.nanosLeft(loop.clock().nanos()) <= 0) {
       reader.declined(Decline.OVERLOADED); // After a stall, the sockets are full of such readers.
       return;
     }
@@ -154,9 +179,7 @@ public final class DeputyReads {
 
     void start() {
       running = true;
-      if (copy() != null
-          || shard.sightings().hasSeen(key)
-          || !gathering.getFirst().held().isAbsent()) {
+      if (copy() != null || sightings.hasSeen(key) || !gathering.getFirst().held().isAbsent()) {
         versions.ask(new Round(this));
       } else {
         values.read(key, new Round(this));
@@ -165,11 +188,11 @@ public final class DeputyReads {
 
     /** A hint, or an entry of any tenure. */
     private @Nullable Entry copy() {
-      return shard.isClosed() ? null : shard.entries().find(key);
+      return tenancy.isClosed() ? null : entries.find(key);
     }
 
     void sending() {
-      shard.counters().add(Count.BACKUP_READS);
+      counters.add(Count.BACKUP_READS);
       closeRound();
     }
 
@@ -208,12 +231,12 @@ public final class DeputyReads {
     /** S2: the age comes from an earlier sight of the same state, if there was one. */
     private long sinceNanos(Stamp stamp) {
       if (!stamp.present()) {
-        return shard.sightings().sinceNanos(key, key.length(), stamp, Fingerprint.EMPTY);
+        return sightings.sinceNanos(key, key.length(), stamp, Fingerprint.EMPTY);
       }
       Entry copy = copy();
       return copy != null && copy.version().equals(stamp.version())
           ? copy.sinceNanos()
-          : shard.loop().clock().nanos();
+          : loop.clock().nanos();
     }
 
     private @Nullable Stored ownCopyOf(Version version) {
@@ -226,12 +249,9 @@ public final class DeputyReads {
     }
 
     void found(Stored stored) {
-      Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
       long sinceNanos = sinceNanos(new Stamp(stored.value() != null, stored.version()));
-      long ageNanos = Ages.of(shard.loop().clock().nanos(), sinceNanos);
-      shard
-          .hints()
-          .add(List.of(new Hint(key, stored.version(), value, ageNanos, (byte) 0, 0)), null);
+      long ageNanos = Ages.of(loop.clock().nanos(), sinceNanos);
+      hints.keep(key, stored, ageNanos);
       // With no stamp there is no bound. An owner's own would cover its write that is out (C12).
       Stored answer =
           stored.value() == null ? new Stored(Absence.upTo(Version.ABSENT), null) : stored;

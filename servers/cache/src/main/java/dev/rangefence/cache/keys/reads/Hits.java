@@ -1,6 +1,5 @@
 package dev.rangefence.cache.keys.reads;
 
-import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Lease;
@@ -16,16 +15,16 @@ import org.jspecify.annotations.Nullable;
  * positive, which is the second half, nor after {@link #close}.
  */
 public final class Hits implements AutoCloseable {
-  private final Shared shared;
+  private final Finder finder;
   private final Entries entries;
   private final Lease lease;
   private final int pin;
   private final Lookups lookups = Lookups.fresh();
 
-  public Hits(Shared shared) {
-    this.shared = shared;
-    this.entries = shared.entries();
-    this.lease = shared.lease();
+  public Hits(Finder finder) {
+    this.finder = finder;
+    this.entries = finder.entries();
+    this.lease = finder.lease();
     this.pin = entries.pin();
   }
 
@@ -34,22 +33,22 @@ public final class Hits implements AutoCloseable {
    * next. Give every call the same list, and begin no other query on this thread in between.
    */
   public long locate(List<Key> keys, int index) {
-    return keys.size() == 1 ? locate(keys.get(index)) : used(lookups.placeOf(keys, index, shared));
+    return keys.size() == 1 ? locate(keys.get(index)) : used(lookups.placeOf(keys, index, finder));
   }
 
   /** The same for the keys of a request. */
   public long locate(AskTable keys, int index) {
-    return used(lookups.placeOf(keys, index, shared));
+    return used(lookups.placeOf(keys, index, finder));
   }
 
   /** Returns what is known of the key in the tenure that still holds it, if anything. */
   public @Nullable Entry find(Key key) {
-    return shared.entryAt(locate(key));
+    return finder.entryAt(locate(key));
   }
 
   /** As {@link #find}, but gives a place for {@link Entries#at}, or {@link Entries#NOWHERE}. */
   public long locate(Key key) {
-    return used(shared.locate(key));
+    return used(finder.locate(key));
   }
 
   private long used(long place) {
@@ -65,7 +64,7 @@ public final class Hits implements AutoCloseable {
    */
   public long sinceNanos(long position, long place) {
     return place == Entries.ABSENT
-        ? shared.keySets().absentSinceNanos(position)
+        ? finder.keySets().absentSinceNanos(position)
         : entries.at(place).sinceNanos();
   }
 
@@ -76,19 +75,19 @@ public final class Hits implements AutoCloseable {
   public long absence(AskTable keys, int index, long sinceNanos) {
     long position = keys.position(index);
     long bound = bound(position, keys.hash(index));
-    long place = shared.vouchFor(keys, index, entries.locate(keys, index));
+    long place = finder.vouchFor(keys, index, entries.locate(keys, index));
     return absence(bound, position, place, sinceNanos);
   }
 
   /** The same for one key. */
   public long absence(Key key, long sinceNanos) {
     long bound = bound(key.position(), key.hashCode());
-    return absence(bound, key.position(), shared.locate(key), sinceNanos);
+    return absence(bound, key.position(), finder.locate(key), sinceNanos);
   }
 
   /** A write is announced from before it gets its version until it has dropped the key's entry. */
   private long bound(long position, int hash) {
-    long bound = shared.ownership().lastVersion(position);
+    long bound = finder.ownership().lastVersion(position);
     return entries.partition(entries.partitionOf(position)).isAnnounced(hash) ? 0 : bound;
   }
 
@@ -103,10 +102,10 @@ public final class Hits implements AutoCloseable {
   /** Whether {@code version} is the key's latest, and its range is not about to move (L6). */
   public boolean mayLease(AskTable keys, int index, long version) {
     long position = keys.position(index);
-    long place = shared.vouchFor(keys, index, entries.locate(keys, index));
+    long place = finder.vouchFor(keys, index, entries.locate(keys, index));
     return place != Entries.NOWHERE
         && entries.at(place).versionValue() == version
-        && shared.ownership().isServing(position);
+        && finder.ownership().isServing(position);
   }
 
   /** Ask after the lookups: the process may pause between the two. */

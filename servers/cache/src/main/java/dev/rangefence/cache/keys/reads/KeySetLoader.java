@@ -1,14 +1,17 @@
 package dev.rangefence.cache.keys.reads;
 
-import dev.rangefence.cache.keys.Shard;
 import dev.rangefence.cache.keys.flow.Futures;
-import dev.rangefence.cache.keys.handover.Arrival;
+import dev.rangefence.cache.memory.Entries;
+import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +42,23 @@ public final class KeySetLoader {
   private static final int KEYS_PER_SCAN = 256;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
-  private final Shard shard;
+  /** What the last owner of some positions leaves to this one (M1). */
+  public interface Bequest {
+    /** Whether it has said all that it will. */
+    boolean isSettled();
+
+    /** Completes {@code set} without a scan, if it can. */
+    boolean bequeath(KeySet set);
+  }
+
+  private final Loop loop;
+  private final Tenancy tenancy;
+  private final Store store;
+  private final Entries entries;
+  private final int number;
+  private final Function<Interval, List<Key>> markedKeysIn;
+  private final LongFunction<@Nullable Bequest> bequestAt;
+  private final Counters counters;
   private final KeySets sets;
   private final long budgetBytes;
   private final SequencedSet<KeySet> unscanned = new LinkedHashSet<>();
@@ -47,8 +68,25 @@ public final class KeySetLoader {
   private int openScans;
   private boolean wanted;
 
-  public KeySetLoader(Shard shard, KeySets sets, long budgetBytes) {
-    this.shard = shard;
+  public KeySetLoader(
+      Loop loop,
+      Tenancy tenancy,
+      Store store,
+      Entries entries,
+      int number,
+      Function<Interval, List<Key>> markedKeysIn,
+      LongFunction<@Nullable Bequest> bequestAt,
+      Counters counters,
+      KeySets sets,
+      long budgetBytes) {
+    this.loop = loop;
+    this.tenancy = tenancy;
+    this.store = store;
+    this.entries = entries;
+    this.number = number;
+    this.markedKeysIn = markedKeysIn;
+    this.bequestAt = bequestAt;
+    this.counters = counters;
     this.sets = sets;
     this.budgetBytes = budgetBytes;
   }
@@ -58,16 +96,16 @@ public final class KeySetLoader {
     for (KeySet set : fresh) {
       if (isOfUse(set)
           && Arrays.stream(sets.at(set.part().first())).noneMatch(old -> old.covers(set))) {
-        sets.add(set, shard.loop().clock().nanos());
+        sets.add(set, loop.clock().nanos());
         awaitingLastOwner.add(set);
       }
     }
-    shard.markedKeysIn(spanOf(fresh.getFirst(), fresh.getLast())).forEach(this::mayExist);
+    markedKeysIn.apply(spanOf(fresh.getFirst(), fresh.getLast())).forEach(this::mayExist);
     fresh.forEach(set -> settle(set.part()));
     startScans();
   }
 
-  /** Call it for each slice's {@code part} of an {@link Arrival} that has been settled. */
+  /** Call it for each slice's {@code part} of a {@link Bequest} that has been settled. */
   public void inheritOrScan(Interval part) {
     settle(part);
     startScans();
@@ -78,7 +116,7 @@ public final class KeySetLoader {
       if (!part.contains(set.part().first()) || !awaitingLastOwner.contains(set)) {
         continue;
       }
-      Arrival arrival = shard.transfers().arrivalAt(set.part().first());
+      Bequest arrival = bequestAt.apply(set.part().first());
       if (arrival == null || arrival.isSettled()) {
         awaitingLastOwner.remove(set);
         long bytesBefore = set.bytes();
@@ -131,7 +169,7 @@ public final class KeySetLoader {
 
   private boolean isOfUse(KeySet set) {
     Tenure tenure = set.tenure();
-    return !shard.isClosed()
+    return !tenancy.isClosed()
         && (tenure.isUnbroken(set.part().first()) || tenure.isUnbroken(set.part().last()));
   }
 
@@ -159,21 +197,20 @@ public final class KeySetLoader {
   }
 
   private void scan(List<KeySet> group, Cursor cursor) {
-    if (shard.isClosed() || group.stream().noneMatch(sets::contains)) {
+    if (tenancy.isClosed() || group.stream().noneMatch(sets::contains)) {
       endScan();
     } else {
-      Futures.whenDone(
-          shard.store().scanKeys(cursor), shard.loop(), (page, _) -> scanned(group, cursor, page));
+      Futures.whenDone(store.scanKeys(cursor), loop, (page, _) -> scanned(group, cursor, page));
     }
   }
 
   private void scanned(List<KeySet> group, Cursor cursor, @Nullable Page page) {
     if (page == null) {
-      shard.loop().schedule(PAUSE_AFTER_FAILURE, () -> scan(group, cursor));
+      loop.schedule(PAUSE_AFTER_FAILURE, () -> scan(group, cursor));
       return;
     }
-    shard.counters().add(Count.KEYS_LISTED, page.entries().size());
-    page.entries().stream().map(Page.Entry::key).filter(shard::isHomeOf).forEach(this::mayExist);
+    counters.add(Count.KEYS_LISTED, page.entries().size());
+    page.entries().stream().map(Page.Entry::key).filter(this::isAtHome).forEach(this::mayExist);
     Cursor next = page.next();
     long reached = next == null ? cursor.interval().last() : next.interval().first();
     double width = widthOf(new Interval(cursor.interval().first(), reached));
@@ -187,6 +224,10 @@ public final class KeySetLoader {
     }
   }
 
+  private boolean isAtHome(Key key) {
+    return entries.partitionOf(key.position()) == number;
+  }
+
   private static Interval spanOf(KeySet first, KeySet last) {
     return new Interval(first.part().first(), last.part().last());
   }
@@ -197,7 +238,7 @@ public final class KeySetLoader {
 
   private void endScan() {
     openScans--;
-    shard.loop().execute(this::startScans);
+    loop.execute(this::startScans);
   }
 
   private void add(KeySet set, Key key) {
@@ -208,7 +249,7 @@ public final class KeySetLoader {
 
   private void charge(long bytes) {
     usedBytes += bytes;
-    shard.partition().chargeHeap(bytes);
+    entries.partition(number).chargeHeap(bytes);
   }
 
   /** A complete set may have grown only by keys that are gone again, so it gets a fresh start. */
@@ -216,7 +257,7 @@ public final class KeySetLoader {
     if (usedBytes > budgetBytes) {
       drop(set);
       if (set.isComplete()) {
-        shard.loop().execute(() -> open(List.of(new KeySet(set.part(), set.tenure()))));
+        loop.execute(() -> open(List.of(new KeySet(set.part(), set.tenure()))));
       }
     }
   }

@@ -2,16 +2,22 @@ package dev.rangefence.cache.keys.reads;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.rangefence.cache.keys.Shard;
+import dev.rangefence.cache.keys.flow.ReadQueues;
 import dev.rangefence.cache.keys.flow.Reader;
+import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.memory.Partition;
+import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +29,26 @@ import org.jspecify.annotations.Nullable;
  * storage's latest commit for as long as it exists.
  */
 public final class KeyState {
-  private final Shard shard;
+  /**
+   * What the states of one shard use.
+   *
+   * @param handOvers hears of each key that is about to be written (M1)
+   * @param reads starts a read over
+   */
+  public record Parts(
+      Clock clock,
+      Tenancy tenancy,
+      Entries entries,
+      Partition partition,
+      ReadQueues fills,
+      Overlaps overlaps,
+      RecentWrites recentWrites,
+      KeySetLoader keySetLoader,
+      Consumer<Key> handOvers,
+      BiConsumer<Key, Reader> reads) {}
+
+  private final Parts parts;
+  private final KeyStates table;
   private final Key key;
   private final Tenure tenure;
   private @Nullable Fill fill;
@@ -31,21 +56,22 @@ public final class KeyState {
   private @Nullable Mark mark;
   private int usesBeforeWrite;
 
-  public KeyState(Shard shard, Key key, Tenure tenure) {
-    this.shard = shard;
+  KeyState(Parts parts, KeyStates table, Key key, Tenure tenure) {
+    this.parts = parts;
+    this.table = table;
     this.key = key;
     this.tenure = tenure;
   }
 
-  public Key key() {
+  Key key() {
     return key;
   }
 
-  public boolean isIn(Tenure other) {
+  boolean isIn(Tenure other) {
     return tenure.id() == other.id();
   }
 
-  public boolean isMarked() {
+  boolean isMarked() {
     return mark != null;
   }
 
@@ -54,7 +80,7 @@ public final class KeyState {
   }
 
   boolean isTenureUnbroken() {
-    return shard.isUnbroken(tenure, key.position());
+    return parts.tenancy().isUnbroken(tenure, key.position());
   }
 
   /** Serves a reader for whom there is no entry. */
@@ -69,7 +95,7 @@ public final class KeyState {
       fillIsCheck = false;
       reader.waitsFor(Trace.Wait.MISS);
       started.join(reader);
-      shard.fills().read(key, started);
+      parts.fills().read(key, started);
     }
   }
 
@@ -89,27 +115,27 @@ public final class KeyState {
   }
 
   void readFoundNothing() {
-    shard.keySetLoader().readFoundNothing();
+    parts.keySetLoader().readFoundNothing();
   }
 
   long nowNanos() {
-    return shard.loop().clock().nanos();
+    return parts.clock().nanos();
   }
 
   /** Holds only while the tenure is unbroken, and until the key is marked (S2). */
   long unchangedSinceNanos() {
-    return shard.recentWrites().unchangedSinceNanos(key.hashCode(), tenure);
+    return parts.recentWrites().unchangedSinceNanos(key.hashCode(), tenure);
   }
 
   void cache(Stored stored, long sinceNanos, int uses) {
-    shard.partition().put(key, stored.version(), stored.value(), sinceNanos, tenure.id(), uses);
+    parts.partition().put(key, stored.version(), stored.value(), sinceNanos, tenure.id(), uses);
   }
 
   /** Turns the key's hint into an entry if storage has its version, and drops it if not (L9). */
   void settleHint(Version stored) {
-    Entry hint = shard.entries().find(key);
+    Entry hint = parts.entries().find(key);
     if (hint == null || !hint.version().equals(stored)) {
-      shard.partition().remove(key);
+      parts.partition().remove(key);
     } else if (stored.isAbsent()) {
       // The key may have had a value since the hint was made, so the hint's age is void (S2).
       cache(Stored.ABSENT, unchangedSinceNanos(), hint.uses());
@@ -119,7 +145,7 @@ public final class KeyState {
   }
 
   void answer(List<Reader> readers, Stored stored, long sinceNanos) {
-    if (readers.isEmpty() || shard.mayAnswer(tenure, key.position())) {
+    if (readers.isEmpty() || parts.tenancy().mayAnswer(tenure, key.position())) {
       readers.forEach(reader -> reader.found(stored, sinceNanos));
     } else {
       readAgain(readers);
@@ -127,23 +153,24 @@ public final class KeyState {
   }
 
   void readAgain(List<Reader> readers) {
-    readers.forEach(reader -> shard.read(key, reader));
+    readers.forEach(reader -> parts.reads().accept(key, reader));
   }
 
   /** Call it before a write of the key is sent (C4), with what that would store. */
   public Mark mark(Stored next, Version version) {
     Invariant.check(mark == null, "a key has one commit out at a time");
-    shard.keySetLoader().willWrite(key);
-    shard.hints().willWrite(key);
-    Entry entry = shard.entries().find(key);
+    parts.keySetLoader().willWrite(key);
+    parts.handOvers().accept(key);
+    Entry entry = parts.entries().find(key);
     mark =
         new Mark(
-            shard,
+            parts.overlaps(),
+            parts.fills(),
             this,
             entry != null && Hits.belongsTo(entry, tenure.id()) ? entry : null,
             next,
             version);
-    usesBeforeWrite = shard.partition().remove(key);
+    usesBeforeWrite = parts.partition().remove(key);
     if (fill != null) {
       fill.overlap();
       fill = null;
@@ -167,14 +194,14 @@ public final class KeyState {
   private List<Reader> unmark() {
     List<Reader> readers = requireNonNull(mark).end();
     mark = null;
-    shard.recentWrites().ended(key.hashCode());
+    parts.recentWrites().ended(key.hashCode());
     forgetIfQuiet();
     return readers;
   }
 
   private void forgetIfQuiet() {
     if (fill == null && mark == null) {
-      shard.forget(key, this);
+      table.forget(this);
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.rangefence.cache.keys.reads;
 
-import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Touch;
@@ -32,21 +31,21 @@ final class Lookups {
     return lookups;
   }
 
-  /** What {@link Shared#locate} gave for the key at {@code index}, when its group was looked up. */
-  long placeOf(AskTable keys, int index, Shared shared) {
+  /** What {@link Finder#locate} gave for the key at {@code index}, when its group was looked up. */
+  long placeOf(AskTable keys, int index, Finder finder) {
     if (beginsGroup(index, keys.size())) {
-      lookUp(keys, index, shared);
+      lookUp(keys, index, finder);
     }
     return places[index - first];
   }
 
-  long placeOf(List<Key> keys, int index, Shared shared) {
+  long placeOf(List<Key> keys, int index, Finder finder) {
     if (beginsGroup(index, keys.size())) {
       listed.clear();
       for (int i = 0; i < count; i++) {
         listed.add(keys.get(index + i), 0, false);
       }
-      lookUp(listed, 0, shared);
+      lookUp(listed, 0, finder);
     }
     return places[index - first];
   }
@@ -60,23 +59,23 @@ final class Lookups {
     return begins;
   }
 
-  private void lookUp(AskTable keys, int from, Shared shared) {
+  private void lookUp(AskTable keys, int from, Finder finder) {
     long touched = 0;
     for (int i = 0; i < count; i++) {
-      touched += shared.ownership().unbrokenTenureIdAt(keys.position(from + i));
+      touched += finder.ownership().unbrokenTenureIdAt(keys.position(from + i));
     }
-    shared.entries().locateAll(keys, from, count, places);
+    finder.entries().locateAll(keys, from, count, places);
     int absent = 0;
     for (int i = 0; i < count; i++) {
       unplaced[absent] = from + i;
       absent += places[i] == Entries.NOWHERE ? 1 : 0;
     }
     for (int i = 0; i < absent; i++) {
-      touched += shared.keySets().touch(keys.position(unplaced[i]), keys.hash(unplaced[i]));
+      touched += finder.keySets().touch(keys.position(unplaced[i]), keys.hash(unplaced[i]));
     }
     Touch.keep(touched);
     for (int i = 0; i < count; i++) {
-      places[i] = shared.vouchFor(keys, from + i, places[i]);
+      places[i] = finder.vouchFor(keys, from + i, places[i]);
     }
   }
 }

@@ -1,7 +1,7 @@
 package dev.rangefence.cache.keys.reads;
 
-import dev.rangefence.cache.keys.Shard;
 import dev.rangefence.cache.keys.flow.Decline;
+import dev.rangefence.cache.keys.flow.ReadQueues;
 import dev.rangefence.cache.keys.flow.Reader;
 import dev.rangefence.cache.keys.flow.StorageRead;
 import dev.rangefence.cache.memory.Entry;
@@ -32,7 +32,8 @@ public final class Mark {
   /** With one, a reader would wait for the rest of a round trip before its own began. */
   private static final int MAX_QUESTIONS = 2;
 
-  private final Shard shard;
+  private final Overlaps overlaps;
+  private final ReadQueues fills;
   private final KeyState state;
   private final Stored next;
   private final long previousSinceNanos;
@@ -53,8 +54,15 @@ public final class Mark {
   private long longestWaitNanos;
 
   /** Takes the key's entry, if it has one, before that is dropped. */
-  Mark(Shard shard, KeyState state, @Nullable Entry entry, Stored next, Version version) {
-    this.shard = shard;
+  Mark(
+      Overlaps overlaps,
+      ReadQueues fills,
+      KeyState state,
+      @Nullable Entry entry,
+      Stored next,
+      Version version) {
+    this.overlaps = overlaps;
+    this.fills = fills;
     this.state = state;
     this.next = next;
     boolean absent = entry != null && entry.version().isAbsent();
@@ -64,14 +72,14 @@ public final class Mark {
         entry == null || absent ? state.unchangedSinceNanos() : entry.sinceNanos();
     if (absent) {
       previous = Stored.ABSENT;
-    } else if (entry != null && shard.overlaps().keep(state.key(), entry.length())) {
+    } else if (entry != null && overlaps.keep(state.key(), entry.length())) {
       previous = new Stored(entry.version(), entry.copyValue());
     }
   }
 
   void join(Reader reader) {
     reader.waitsFor(Trace.Wait.WRITE);
-    shard.overlaps().noteReader(state.key());
+    overlaps.noteReader(state.key());
     if (nextSeen) {
       state.answer(List.of(reader), seenNext(), nextSeenNanos);
     } else if (!questions.isEmpty() && mayShare(questions.getLast())) {
@@ -118,7 +126,7 @@ public final class Mark {
 
   private void forgetPrevious() {
     if (previous != null && previous.value() != null) {
-      shard.overlaps().release(previous.value().length());
+      overlaps.release(previous.value().length());
     }
     previous = null;
   }
@@ -153,9 +161,9 @@ public final class Mark {
     void ask() {
       asked = true;
       if (previous == null) {
-        shard.fills().read(key(), this);
+        fills.read(key(), this);
       } else {
-        shard.overlaps().ask(this);
+        overlaps.ask(this);
       }
     }
 
@@ -186,7 +194,7 @@ public final class Mark {
       } else if (stamp != null && previous != null && stamp.version().equals(previous.version())) {
         found(previous);
       } else if (isWanted()) {
-        shard.fills().read(key(), this);
+        fills.read(key(), this);
       }
     }
 

@@ -1,7 +1,9 @@
 package dev.rangefence.cache.keys.reads;
 
-import dev.rangefence.cache.keys.Shard;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.Store;
 
 /**
  * What the {@link Mark}s of one shard share, to serve reads that overlap writes: their questions to
@@ -19,8 +21,8 @@ public final class Overlaps {
   private final VersionChecks versions;
   private long keptBytes;
 
-  public Overlaps(Shard shard) {
-    this.versions = new VersionChecks(shard, CONCURRENT_BATCHES, 0);
+  public Overlaps(Loop loop, Store store, Counters counters) {
+    this.versions = new VersionChecks(loop, store, counters, CONCURRENT_BATCHES, 0);
   }
 
   void ask(VersionChecks.Check check) {

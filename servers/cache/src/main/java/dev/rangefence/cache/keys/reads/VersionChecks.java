@@ -1,11 +1,13 @@
 package dev.rangefence.cache.keys.reads;
 
-import dev.rangefence.cache.keys.Shard;
 import dev.rangefence.cache.keys.flow.Futures;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.store.Stamp;
+import dev.rangefence.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +50,9 @@ final class VersionChecks {
     default void checkedLate(Stamp stamp) {}
   }
 
-  private final Shard shard;
+  private final Loop loop;
+  private final Store store;
+  private final Counters counters;
   private final int maxBatches;
   private final long gapNanos;
   private final Queue<Check> queue = new ArrayDeque<>();
@@ -64,11 +68,13 @@ final class VersionChecks {
   /**
    * @param gapNanos the least time from one batch to the next, unless that is full
    */
-  VersionChecks(Shard shard, int maxBatches, long gapNanos) {
+  VersionChecks(Loop loop, Store store, Counters counters, int maxBatches, long gapNanos) {
     this.maxBatches = maxBatches;
     this.gapNanos = gapNanos;
-    this.shard = shard;
-    this.nextSendNanos = shard.loop().clock().nanos();
+    this.loop = loop;
+    this.store = store;
+    this.counters = counters;
+    this.nextSendNanos = loop.clock().nanos();
   }
 
   /** Never answers inside this call. */
@@ -77,7 +83,7 @@ final class VersionChecks {
       queue.add(check);
       sendSoon();
     } else {
-      shard.loop().execute(() -> check.checked(null));
+      loop.execute(() -> check.checked(null));
     }
   }
 
@@ -85,40 +91,38 @@ final class VersionChecks {
     if (!sendDue && batches < maxBatches && !queue.isEmpty()) {
       sendDue = true;
       batches++;
-      long waitNanos =
-          queue.size() >= KEYS_PER_BATCH ? 0 : nextSendNanos - shard.loop().clock().nanos();
-      shard.loop().schedule(Math.max(0, waitNanos), this::send);
+      long waitNanos = queue.size() >= KEYS_PER_BATCH ? 0 : nextSendNanos - loop.clock().nanos();
+      loop.schedule(Math.max(0, waitNanos), this::send);
     }
   }
 
   private void send() {
     sendDue = false;
-    long sentNanos = shard.loop().clock().nanos();
+    long sentNanos = loop.clock().nanos();
     nextSendNanos = sentNanos + gapNanos;
     List<Check> batch = new ArrayList<>();
     while (batch.size() < KEYS_PER_BATCH && !queue.isEmpty()) {
       batch.add(queue.remove());
     }
     batch.forEach(Check::sending);
-    shard.counters().add(Count.STORAGE_READS, batch.size());
+    counters.add(Count.STORAGE_READS, batch.size());
     CompletableFuture<@Nullable List<Stamp>> first = new CompletableFuture<>();
-    Timer stall = shard.loop().schedule(patienceNanos(sentNanos), () -> first.complete(null));
+    Timer stall = loop.schedule(patienceNanos(sentNanos), () -> first.complete(null));
     List<Key> keys = batch.stream().map(Check::key).toList();
     Futures.whenDone(
-        shard.store().stampsByLease(keys),
-        shard.loop(),
+        store.stampsByLease(keys),
+        loop,
         (stamps, _) -> {
           stall.cancel();
           if (stamps != null) {
-            answeredNanos = shard.loop().clock().nanos();
+            answeredNanos = loop.clock().nanos();
             latencyNanos = answeredNanos - sentNanos;
           }
           if (!first.complete(stamps) && stamps != null) {
-            shard.loop().execute(() -> reportLate(batch, stamps));
+            loop.execute(() -> reportLate(batch, stamps));
           }
         });
-    Futures.whenDone(
-        first, shard.loop(), (stamps, _) -> report(batch, stamps, 0, shard.loop().clock().nanos()));
+    Futures.whenDone(first, loop, (stamps, _) -> report(batch, stamps, 0, loop.clock().nanos()));
     sendSoon();
   }
 
@@ -139,14 +143,14 @@ final class VersionChecks {
    */
   private void report(
       List<Check> batch, @Nullable List<Stamp> stamps, int from, long lastTurnNanos) {
-    long nowNanos = shard.loop().clock().nanos();
+    long nowNanos = loop.clock().nanos();
     long keys = MIN_KEYS_PER_TURN + (nowNanos - lastTurnNanos) / NANOS_PER_FURTHER_KEY;
     int to = (int) Math.min(batch.size(), from + keys);
     for (int i = from; i < to; i++) {
       batch.get(i).checked(stamps == null ? null : stamps.get(i));
     }
     if (to < batch.size()) {
-      shard.loop().schedule(1, () -> report(batch, stamps, to, nowNanos));
+      loop.schedule(1, () -> report(batch, stamps, to, nowNanos));
     } else {
       batches--;
       sendSoon();

@@ -1,17 +1,23 @@
 package dev.rangefence.cache.keys.writes;
 
-import dev.rangefence.cache.keys.Shard;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Futures;
 import dev.rangefence.cache.keys.flow.PageReader;
 import dev.rangefence.cache.keys.flow.Reader;
+import dev.rangefence.cache.keys.listings.Listings;
+import dev.rangefence.cache.keys.reads.Finder;
+import dev.rangefence.cache.keys.reads.KeySetLoader;
+import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.Fingerprint;
@@ -21,12 +27,14 @@ import dev.rangefence.protocol.Transaction.KeyCheck;
 import dev.rangefence.protocol.Transaction.PrefixCheck;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Stamp;
+import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * What is not in memory it asks of storage. The write's claim keeps what it reads from changing, so
  * answers that come at different times are all true together.
  */
-final class Checks {
+public final class Checks {
   /** Hears one verdict at most. It must make the check of C1 before it acts on that. */
   interface Listener {
     void passed();
@@ -51,7 +59,23 @@ final class Checks {
     void progressed();
   }
 
-  private final Shard shard;
+  /**
+   * What the checks of one shard use.
+   *
+   * @param reads reads a key as a client would
+   */
+  public record Parts(
+      Loop loop,
+      Ownership ownership,
+      Store store,
+      Finder finder,
+      BiConsumer<Key, Reader> reads,
+      Listings listings,
+      KeySetLoader keySetLoader,
+      ReadLeases leases,
+      Counters counters) {}
+
+  private final Parts parts;
   private final Transaction transaction;
   private final Listener listener;
   private final List<Key> reportedDeletes;
@@ -63,8 +87,8 @@ final class Checks {
   private int open;
   private boolean over;
 
-  Checks(Shard shard, Transaction transaction, Listener listener) {
-    this.shard = shard;
+  Checks(Parts parts, Transaction transaction, Listener listener) {
+    this.parts = parts;
     this.transaction = transaction;
     this.listener = listener;
     this.reportedDeletes =
@@ -140,7 +164,7 @@ final class Checks {
     if (over) {
       return;
     }
-    Entry entry = shard.find(key);
+    Entry entry = parts.finder().find(key);
     if (entry == null) {
       missed.merge(key, onFound, Consumer::andThen);
     } else {
@@ -150,19 +174,21 @@ final class Checks {
 
   /** One key is read as by any reader, so that a check that keeps failing is then a hit. */
   private void fill(Key key, Consumer<Version> onFound) {
-    shard.read(
-        key,
-        new Reader() {
-          @Override
-          public void found(Stored stored, long sinceNanos) {
-            onFound.accept(stored.version());
-          }
+    parts
+        .reads()
+        .accept(
+            key,
+            new Reader() {
+              @Override
+              public void found(Stored stored, long sinceNanos) {
+                onFound.accept(stored.version());
+              }
 
-          @Override
-          public void declined(Decline why) {
-            end(() -> listener.undecided(why));
-          }
-        });
+              @Override
+              public void declined(Decline why) {
+                end(() -> listener.undecided(why));
+              }
+            });
   }
 
   /** Many keys' values could be more than the server can read in a write's time, or hold. */
@@ -171,7 +197,7 @@ final class Checks {
         keys,
         stamps -> {
           if (!stamps.stream().allMatch(Stamp::present)) {
-            shard.keySetLoader().readFoundNothing();
+            parts.keySetLoader().readFoundNothing();
           }
           Iterator<Stamp> each = stamps.iterator();
           missed.values().forEach(onFound -> onFound.accept(each.next().version()));
@@ -193,13 +219,13 @@ final class Checks {
   }
 
   private void askStorage(List<Key> keys, Consumer<List<Stamp>> onFound) {
-    shard.counters().add(Count.STORAGE_READS, keys.size());
+    parts.counters().add(Count.STORAGE_READS, keys.size());
     Futures.whenDone(
-        shard.store().stamps(keys),
-        shard.loop(),
+        parts.store().stamps(keys),
+        parts.loop(),
         (stamps, failure) -> {
           if (stamps == null) {
-            Decline why = shard.storageFailed(keys.getFirst().position(), failure);
+            Decline why = Decline.report(parts.ownership(), keys.getFirst().position(), failure);
             end(() -> listener.undecided(why));
           } else {
             onFound.accept(stamps);
@@ -217,7 +243,7 @@ final class Checks {
       passOne();
     } else {
       // A leased copy with the same bound would make every further attempt fail too.
-      shard.leases().recallKey(check.key());
+      parts.leases().recallKey(check.key());
       end(() -> listener.absenceFailed(check.key(), stamp));
     }
   }
@@ -262,7 +288,7 @@ final class Checks {
     void readAfter(@Nullable Key after) {
       if (!over) {
         int limit = Math.clamp(check.expected().keys() - seen.keys(), 1, Limits.MAX_KEYS_PER_PAGE);
-        shard.listings().list(new PageRequest(check.prefix(), after, limit), this);
+        parts.listings().list(new PageRequest(check.prefix(), after, limit), this);
       }
     }
 
@@ -273,7 +299,7 @@ final class Checks {
       }
       if (page.more() && seen.keys() < check.expected().keys()) {
         listener.progressed();
-        shard.loop().execute(() -> readAfter(page.entries().getLast().key()));
+        parts.loop().execute(() -> readAfter(page.entries().getLast().key()));
       } else if (!page.more() && check.expected().equals(seen)) {
         passOne();
       } else {

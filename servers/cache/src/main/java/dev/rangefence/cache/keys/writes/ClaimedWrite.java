@@ -1,19 +1,27 @@
 package dev.rangefence.cache.keys.writes;
 
-import dev.rangefence.cache.keys.Shard;
+import dev.rangefence.cache.keys.claims.Claims;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Futures;
+import dev.rangefence.cache.keys.listings.PrefixLeases;
+import dev.rangefence.cache.leases.ReadLeases;
+import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.leases.WritePauses.Stage;
+import dev.rangefence.cache.memory.Partition;
 import dev.rangefence.cache.owner.Openness;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.store.Stamp;
+import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.history.RestorableStore;
 import java.util.ArrayList;
@@ -40,8 +48,23 @@ import org.jspecify.annotations.Nullable;
  * Nor does any other: storage applies the commit only while this tenure's token is the guard. A
  * write that has to leave before step 5 keeps nothing, and is checked again if it comes back.
  */
-final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
-  private final Shard shard;
+public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
+  /** What the claimed writes of one shard use. */
+  public record Parts(
+      Loop loop,
+      Tenancy tenancy,
+      Ownership ownership,
+      Store store,
+      Partition partition,
+      Claims claims,
+      ReadLeases leases,
+      PrefixLeases prefixLeases,
+      WritePauses pauses,
+      Checks.Parts checks,
+      Commit.Parts commits) {}
+
+  private final Parts parts;
+  private final Writes writes;
   private final PendingWrite write;
   private final Tenure tenure;
   private final Set<Key> changed;
@@ -50,15 +73,16 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   private boolean unsent = true;
   private boolean leasesBlocked;
 
-  ClaimedWrite(Shard shard, PendingWrite write, Tenure tenure) {
+  ClaimedWrite(Parts parts, Writes writes, PendingWrite write, Tenure tenure) {
     Transaction transaction = write.transaction();
-    this.shard = shard;
+    this.parts = parts;
+    this.writes = writes;
     this.write = write;
     this.tenure = tenure;
     this.changed = keysOf(transaction.changes());
-    this.checks = new Checks(shard, transaction, this);
+    this.checks = new Checks(parts.checks(), transaction, this);
     this.claim =
-        shard
+        parts
             .claims()
             .create(tenure.id(), write.position(), changed, checks.keys(), checks.prefixes(), this);
   }
@@ -74,7 +98,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
 
   void start() {
     write.waitAt(this::release);
-    if (shard.mayAnswer(tenure, write.position())) {
+    if (parts.tenancy().mayAnswer(tenure, write.position())) {
       claim.submit();
     } else {
       hold();
@@ -132,7 +156,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   @Override
   public void failed(Key key, Version current) {
     if (mayGoOn()) {
-      long bound = shard.ownership().lastVersion(write.position());
+      long bound = parts.ownership().lastVersion(write.position());
       write.reply(
           new Reply.Conflict(key, current.isAbsent() ? Absence.of(current, bound) : current));
       release();
@@ -153,12 +177,12 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
    * pass the check, so the write reports that and waits, as if storage had fenced it (G6).
    */
   private boolean awaitsFreshToken(Token stamped) {
-    Token own = new Version(shard.ownership().lastVersion(write.position())).token();
+    Token own = new Version(parts.ownership().lastVersion(write.position())).token();
     if (!stamped.isAbove(own)) {
       return false;
     }
-    shard.ownership().guardRefused(write.position(), own);
-    return shard.ownership().nextVersion(tenure, write.position()) == null; // It skips the line.
+    parts.ownership().guardRefused(write.position(), own);
+    return parts.ownership().nextVersion(tenure, write.position()) == null; // It skips the line.
   }
 
   @Override
@@ -179,7 +203,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
       refuse(Decline.UNAVAILABLE);
     } else if (unsent && outlivesLoading()) {
       refuse(Decline.OPEN);
-    } else if (unsent && !shard.mayAnswer(tenure, write.position())) {
+    } else if (unsent && !parts.tenancy().mayAnswer(tenure, write.position())) {
       hold();
     }
     return unsent;
@@ -190,36 +214,36 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
    * If that was another server, this one heard it too before it was granted the range.
    */
   private boolean outlivesLoading() {
-    return write.isByLoader() && shard.ownership().openness() != Openness.CLOSED;
+    return write.isByLoader() && parts.ownership().openness() != Openness.CLOSED;
   }
 
   private void recallLeases() {
     leasesBlocked = true;
     List<CompletableFuture<?>> recalls = new ArrayList<>(0);
     for (Key key : changed) {
-      CompletableFuture<?> recall = shard.leases().block(key);
+      CompletableFuture<?> recall = parts.leases().block(key);
       if (!recall.isDone()) {
         recalls.add(recall);
       }
     }
-    shard.listings().leases().recall(write.position(), changed, recalls);
+    parts.prefixLeases().recall(write.position(), changed, recalls);
     if (recalls.isEmpty()) {
       awaitTurn();
     } else {
       Futures.whenDone(
           CompletableFuture.allOf(recalls.toArray(CompletableFuture<?>[]::new)),
-          shard.loop(),
+          parts.loop(),
           (_, _) -> awaitTurn());
     }
   }
 
   private void awaitTurn() {
-    if (!shard
+    if (!parts
         .pauses()
-        .holds(write.transaction(), Stage.READY_FOR_STORAGE, shard.loop(), this::send)) {
+        .holds(write.transaction(), Stage.READY_FOR_STORAGE, parts.loop(), this::send)) {
       send();
     } else if (write.isLastTry()) {
-      shard
+      parts
           .loop()
           .schedule(write.nanosToSpare(), this::send); // No answer's truth rests on a pause.
     }
@@ -229,15 +253,15 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   private void send() {
     if (!mayGoOn()) {
       return;
-    } else if (RestorableStore.awaitsControllers(shard.store())) {
+    } else if (RestorableStore.awaitsControllers(parts.store())) {
       refuse(Decline.UNRECORDED); // They have fallen silent while it waited (H8).
       return;
     }
-    shard.partition().announce(changed); // C12: other threads find their entries until the marks.
+    parts.partition().announce(changed); // C12: other threads find their entries until the marks.
     try {
       commit();
     } finally {
-      shard.partition().announce(Set.of());
+      parts.partition().announce(Set.of());
     }
   }
 
@@ -255,7 +279,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
       next.leaveUnsent();
       next.write.goToStorage();
     }
-    new Commit(shard, tenure, members).start();
+    new Commit(parts.commits(), writes, tenure, members).start();
   }
 
   /** This write, and the followers of which storage's one answer will be just as true. */
@@ -270,10 +294,10 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
         bytes += change.bytes();
       }
       int count = members.size() + 1;
-      if (count > 1 && (count > most || !shard.store().takesInTurn(count, bytes))) {
+      if (count > 1 && (count > most || !parts.store().takesInTurn(count, bytes))) {
         break;
       }
-      Version version = shard.ownership().nextVersion(tenure, write.position());
+      Version version = parts.ownership().nextVersion(tenure, write.position());
       if (version == null
           || (count > 1 && !version.token().equals(members.getFirst().sent().version().token()))) {
         break;
@@ -311,25 +335,25 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   }
 
   void holdIfTenureEnded() {
-    if (unsent && !shard.isUnbroken(tenure, write.position())) {
+    if (unsent && !parts.tenancy().isUnbroken(tenure, write.position())) {
       hold();
     }
   }
 
   private void hold() {
-    shard.writes().hold(write);
+    writes.hold(write);
     release();
   }
 
   private void refuse(Decline why) {
-    shard.writes().refuse(write, why.refusal(), why.cause());
+    writes.refuse(write, why.refusal(), why.cause());
     release();
   }
 
   private void leaveUnsent() {
     if (unsent) {
       unsent = false;
-      shard.writes().left(this);
+      writes.left(this);
     }
   }
 
@@ -340,7 +364,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     claim.release();
     if (leasesBlocked) {
       leasesBlocked = false;
-      changed.forEach(shard.leases()::unblock);
+      changed.forEach(parts.leases()::unblock);
     }
   }
 }

@@ -1,19 +1,27 @@
 package dev.rangefence.cache.keys.writes;
 
-import dev.rangefence.cache.keys.Shard;
 import dev.rangefence.cache.keys.flow.Futures;
+import dev.rangefence.cache.keys.flow.LoopDelay;
 import dev.rangefence.cache.keys.flow.WriteWindow;
+import dev.rangefence.cache.keys.listings.Listings;
+import dev.rangefence.cache.keys.listings.Listings.Outcome;
 import dev.rangefence.cache.keys.reads.KeyState;
+import dev.rangefence.cache.keys.reads.KeyStates;
 import dev.rangefence.cache.keys.reads.Mark;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
+import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
@@ -21,6 +29,7 @@ import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,17 +61,23 @@ public final class Commit {
     }
   }
 
-  /** What storage holds of a commit that has ended. */
-  public enum Outcome {
-    APPLIED,
-    NOT_APPLIED,
-    UNKNOWN
-  }
+  /** What the commits of one shard use. */
+  public record Parts(
+      Loop loop,
+      LoopDelay delay,
+      Tenancy tenancy,
+      Ownership ownership,
+      Store store,
+      LongFunction<WriteWindow> windowAt,
+      KeyStates states,
+      Listings listings,
+      Counters counters) {}
 
   private static final int WAITS_PER_REST = 2;
   private static final long MAX_REST_NANOS = Duration.ofMillis(25).toNanos();
 
-  private final Shard shard;
+  private final Parts parts;
+  private final Writes writes;
   private final Tenure tenure;
   private final List<Member> members;
   private final Write write;
@@ -74,8 +89,9 @@ public final class Commit {
   private final Backoff backoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(250));
   private boolean doubted;
 
-  Commit(Shard shard, Tenure tenure, List<Member> members) {
-    this.shard = shard;
+  Commit(Parts parts, Writes writes, Tenure tenure, List<Member> members) {
+    this.parts = parts;
+    this.writes = writes;
     this.tenure = tenure;
     this.members = members;
     this.write = members.getLast().sent();
@@ -83,31 +99,31 @@ public final class Commit {
 
   void start() {
     for (Change change : write.changes()) {
-      KeyState state = shard.stateOf(change.key(), tenure);
+      KeyState state = parts.states().of(change.key(), tenure);
       Bytes value = change.value();
       marks.add(
           state.mark(
               value == null ? Stored.ABSENT : new Stored(write.version(), value), write.version()));
       states.add(state);
       if (value == null) {
-        shard.ownership().noteDelete(write.position());
+        parts.ownership().noteDelete(write.position());
       }
     }
-    shard.listings().willWrite(tenure, write);
-    shard.counters().add(Count.STORAGE_WRITES);
+    parts.listings().willWrite(tenure, write);
+    parts.counters().add(Count.STORAGE_WRITES);
     attempt();
   }
 
   private void attempt() {
-    long sentNanos = shard.loop().clock().nanos();
+    long sentNanos = parts.loop().clock().nanos();
     long hurryNanos = doubted ? 0 : members.getFirst().write().pending().hurryNanos();
-    WriteWindow window = shard.writeWindowAt(write.position());
+    WriteWindow window = parts.windowAt().apply(write.position());
     WriteWindow.Sent sent = window.send(write.cost(), sentNanos);
     Futures.whenDone(
-        shard.store().writeInTurn(members.stream().map(Member::sent).toList(), hurryNanos),
-        shard.loop(),
+        parts.store().writeInTurn(members.stream().map(Member::sent).toList(), hurryNanos),
+        parts.loop(),
         (result, _) -> {
-          long tookNanos = shard.delay().netNanos(sentNanos, shard.loop().clock().nanos());
+          long tookNanos = parts.delay().netNanos(sentNanos, parts.loop().clock().nanos());
           window.ended(sent, tookNanos, result instanceof WriteResult.Applied);
           decide(result);
         });
@@ -117,11 +133,11 @@ public final class Commit {
     switch (result) {
       case WriteResult.Applied _ -> applied();
       case WriteResult.Fenced _ -> {
-        shard.ownership().guardRefused(write.position(), write.version().token());
+        parts.ownership().guardRefused(write.position(), write.version().token());
         fenced();
       }
       case WriteResult.GuardsLost(Interval interval, Token floor) -> {
-        shard.ownership().guardsLost(interval, floor);
+        parts.ownership().guardsLost(interval, floor);
         fenced();
       }
       case WriteResult.Refused(WriteResult.Reason reason, String cause) -> refused(reason, cause);
@@ -138,25 +154,25 @@ public final class Commit {
   }
 
   private void fenced() {
-    shard.counters().add(Count.FENCED_WRITES);
+    parts.counters().add(Count.FENCED_WRITES);
     if (doubted) {
       giveUp("storage did not answer, and then fenced the write");
     } else {
       end(Outcome.NOT_APPLIED);
-      members.forEach(member -> shard.writes().route(member.write().pending()));
+      members.forEach(member -> writes.route(member.write().pending()));
     }
   }
 
   private void refused(WriteResult.Reason reason, String cause) {
     if (reason == WriteResult.Reason.UNAVAILABLE || reason == WriteResult.Reason.REJECTED) {
-      shard.ownership().storageFailed(write.position());
+      parts.ownership().storageFailed(write.position());
     } else if (reason == WriteResult.Reason.NOT_INSTALLED) {
-      shard.ownership().guardRefused(write.position(), write.version().token());
+      parts.ownership().guardRefused(write.position(), write.version().token());
     }
     if (doubted) {
       if (reason == WriteResult.Reason.REJECTED) {
         // Every resend may meet the same constraint, so only a fence can end the doubt.
-        shard.ownership().retireToken(write.position(), write.version().token());
+        parts.ownership().retireToken(write.position(), write.version().token());
       }
       resendLater();
       return;
@@ -173,13 +189,13 @@ public final class Commit {
       if (mayBeAnothersFault(member, reason)) {
         again.add(member.write().pending());
       } else {
-        shard.writes().refuse(member.write().pending(), why, cause);
+        writes.refuse(member.write().pending(), why, cause);
       }
     }
     end(Outcome.NOT_APPLIED);
     for (PendingWrite pending : again) {
       pending.limitCommitTo(members.size() / 2);
-      shard.writes().route(pending);
+      writes.route(pending);
     }
   }
 
@@ -199,19 +215,20 @@ public final class Commit {
 
   private void doubtful() {
     doubted = true;
-    shard.ownership().storageFailed(write.position());
+    parts.ownership().storageFailed(write.position());
     resendLater();
   }
 
   private void resendLater() {
-    shard.loop().schedule(backoff.nextNanos(shard.loop().random()), this::resend);
+    parts.loop().schedule(backoff.nextNanos(parts.loop().random()), this::resend);
   }
 
   private void resend() {
-    boolean unbroken = shard.isUnbroken(tenure, write.position());
-    if (!unbroken && (shard.isClosed() || !shard.ownership().mayServeAgain(write.position()))) {
+    boolean unbroken = parts.tenancy().isUnbroken(tenure, write.position());
+    if (!unbroken
+        && (parts.tenancy().isClosed() || !parts.ownership().mayServeAgain(write.position()))) {
       giveUp("storage did not answer before the range moved");
-    } else if (RestorableStore.awaitsControllers(shard.store())) {
+    } else if (RestorableStore.awaitsControllers(parts.store())) {
       resendLater(); // Its answer could not be shown (H8).
     } else if (!unbroken || tenure.lease().isValid()) {
       // A released range's write needs no lease, which may come back only once it has ended (M6).
@@ -222,18 +239,18 @@ public final class Commit {
   }
 
   private void giveUp(String reason) {
-    shard.counters().add(Count.UNKNOWN_WRITES, members.size());
+    parts.counters().add(Count.UNKNOWN_WRITES, members.size());
     members.forEach(member -> member.write().pending().reply(new Reply.Unknown(reason)));
     end(Outcome.UNKNOWN);
   }
 
   /** The claims go last, so that the next write finds every key as this one left it. */
   private void end(Outcome outcome) {
-    shard.listings().wrote(tenure, write, outcome);
+    parts.listings().wrote(tenure, write, outcome);
     states.forEach(outcome == Outcome.APPLIED ? KeyState::committed : KeyState::commitFailed);
     long restNanos = outcome == Outcome.APPLIED ? restNanos() : 0;
     if (restNanos > 0) {
-      shard.loop().schedule(restNanos, this::release);
+      parts.loop().schedule(restNanos, this::release);
     } else {
       release();
     }

@@ -1,7 +1,9 @@
 package dev.rangefence.cache.keys.writes;
 
-import dev.rangefence.cache.keys.Shard;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.internal.Timeouts;
 import dev.rangefence.core.time.Loop;
@@ -9,6 +11,7 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.store.Store;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
@@ -28,14 +31,30 @@ import java.util.function.Consumer;
 public final class Writes {
   private static final Logger REFUSALS = Log.named("dev.rangefence.refusals");
 
-  private final Shard shard;
+  private final Loop loop;
+  private final Tenancy tenancy;
+  private final Ownership ownership;
+  private final Store store;
+  private final Counters counters;
+  private final ClaimedWrite.Parts parts;
   private final Timeouts timeouts;
   private final Set<PendingWrite> held = new LinkedHashSet<>();
   private final Set<ClaimedWrite> unsent = new LinkedHashSet<>();
   private final AtomicBoolean retryDue = new AtomicBoolean();
 
-  public Writes(Shard shard, Loop loop) {
-    this.shard = shard;
+  public Writes(
+      Loop loop,
+      Tenancy tenancy,
+      Ownership ownership,
+      Store store,
+      Counters counters,
+      ClaimedWrite.Parts parts) {
+    this.loop = loop;
+    this.tenancy = tenancy;
+    this.ownership = ownership;
+    this.store = store;
+    this.counters = counters;
+    this.parts = parts;
     this.timeouts = new Timeouts(loop);
   }
 
@@ -45,33 +64,33 @@ public final class Writes {
             request,
             byLoader,
             onReply,
-            shard.loop().clock(),
+            loop.clock(),
             timeouts,
             write -> refuse(write, Refusal.UNAVAILABLE),
-            () -> shard.counters().add(Count.STALLED_WRITES)));
+            () -> counters.add(Count.STALLED_WRITES)));
   }
 
   /** Starts a write that is not at storage, or starts it again. */
   void route(PendingWrite write) {
-    Tenure tenure = shard.unbrokenTenureAt(write.position());
+    Tenure tenure = tenancy.unbrokenTenureAt(write.position());
     if (tenure == null
-        ? shard.isElsewhere(write.anyKey(), write.routedEpoch())
+        ? ownership.isElsewhere(write.anyKey(), write.routedEpoch())
         : isRoutedBefore(tenure, write.routedEpoch())) {
       refuse(write, Refusal.WRONG_OWNER);
-    } else if (shard.isClosed() || write.isOverdue()) {
+    } else if (tenancy.isClosed() || write.isOverdue()) {
       refuse(write, Refusal.UNAVAILABLE);
     } else if (tenure == null
-        && shard.store() instanceof RestorableStore database
+        && store instanceof RestorableStore database
         && database.gate().ruling() instanceof Ruling.Closed(boolean refused, String reason)
         && refused) {
       refuse(write, Refusal.STORAGE_ERROR, reason); // No tenure begins until an operator acts (H3).
-    } else if (RestorableStore.awaitsControllers(shard.store())
+    } else if (RestorableStore.awaitsControllers(store)
         && !write.transaction().changes().isEmpty()) {
       refuse(write, Refusal.UNAVAILABLE, Gate.UNRECORDED); // Before it drops entries and leases.
     } else if (tenure == null) {
       hold(write);
     } else {
-      ClaimedWrite claimed = new ClaimedWrite(shard, write, tenure);
+      ClaimedWrite claimed = new ClaimedWrite(parts, this, write, tenure);
       claimed.start();
       if (claimed.isUnsent()) {
         unsent.add(claimed);
@@ -103,7 +122,7 @@ public final class Writes {
   /** From any thread. Many ranges change at once, and one look at the held writes serves all. */
   public void retryHeldSoon() {
     if (retryDue.compareAndSet(false, true)) {
-      shard.loop().execute(this::retryHeld);
+      loop.execute(this::retryHeld);
     }
   }
 
@@ -120,13 +139,13 @@ public final class Writes {
 
   void refuse(PendingWrite write, Refusal why, String cause) {
     if (why == Refusal.OVERLOADED) {
-      shard.counters().add(Count.SHED);
+      counters.add(Count.SHED);
     }
     if (why != Refusal.WRONG_OWNER) {
-      shard.counters().add(Count.REFUSED_WRITES);
+      counters.add(Count.REFUSED_WRITES);
     }
     REFUSALS.log(Level.DEBUG, () -> "refused write key=" + write.anyKey() + " reason=" + why);
-    write.reply(new Reply.Refused(why, shard.ownership().map().epoch(), cause));
+    write.reply(new Reply.Refused(why, ownership.map().epoch(), cause));
   }
 
   /**

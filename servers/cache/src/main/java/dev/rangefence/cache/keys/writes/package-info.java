@@ -1,4 +1,4 @@
-/** Writes, from their arrival to their commit (C4, C7, B2, B3). */
+/** Writes, from their arrival to their commit (C4, C7, B3). */
 @NullMarked
 package dev.rangefence.cache.keys.writes;
 

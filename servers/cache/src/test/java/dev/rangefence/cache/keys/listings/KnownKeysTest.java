@@ -2,6 +2,8 @@ package dev.rangefence.cache.keys.listings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.cache.keys.claims.RandomKeys;
+import dev.rangefence.cache.keys.claims.SortKey;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;

@@ -1,6 +1,5 @@
-package dev.rangefence.cache.keys.writes;
+package dev.rangefence.cache.keys.claims;
 
-import dev.rangefence.cache.keys.listings.SortKey;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.Invariant;
@@ -144,7 +143,7 @@ public final class Claims {
       return SortKey.at(tenureId, key);
     }
 
-    Claimant claimant() {
+    public Claimant claimant() {
       return claimant;
     }
 
@@ -208,7 +207,7 @@ public final class Claims {
      * stands between the two. It may pass claims that check nothing, whose writes overlap its own
      * in time. Otherwise batches that share only some keys would each need a commit of their own.
      */
-    @Nullable Claim follower() {
+    public @Nullable Claim follower() {
       NavigableSet<Claim> line = changed.isEmpty() ? null : changers.at(changed.getFirst());
       if (line != null) {
         for (Claim next : line.tailSet(this, false)) {
@@ -233,7 +232,7 @@ public final class Claims {
     /**
      * Lets a {@link #follower} go ahead with the claim that it follows. It is then never granted.
      */
-    void join() {
+    public void join() {
       Invariant.check(state == State.WAITING, "only a waiting claim joins another");
       state = State.JOINED;
       watch(null);

@@ -1,9 +1,8 @@
-package dev.rangefence.cache.keys.writes;
+package dev.rangefence.cache.keys.claims;
 
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.cache.keys.listings.RandomKeys;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package dev.rangefence.cache.keys.listings;
+package dev.rangefence.cache.keys.claims;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
@@ -26,7 +26,7 @@ public final class SortKey implements Comparable<SortKey> {
   }
 
   /** The lowest point above {@code key}. */
-  static SortKey after(long tenureId, Key key) {
+  public static SortKey after(long tenureId, Key key) {
     return new SortKey(tenureId, key.position(), Arrays.copyOf(Raw.array(key), key.length() + 1));
   }
 
@@ -47,11 +47,11 @@ public final class SortKey implements Comparable<SortKey> {
   }
 
   /** Above every key at {@code position}, in any tenure. */
-  static SortKey aboveAll(long position) {
+  public static SortKey aboveAll(long position) {
     return new SortKey(Long.MAX_VALUE, position, new byte[0]);
   }
 
-  long tenureId() {
+  public long tenureId() {
     return tenureId;
   }
 
@@ -59,7 +59,7 @@ public final class SortKey implements Comparable<SortKey> {
     return position;
   }
 
-  int length() {
+  public int length() {
     return bytes.length;
   }
 
@@ -77,7 +77,7 @@ public final class SortKey implements Comparable<SortKey> {
   }
 
   /** Compares with a key of the same tenure and position. */
-  int compareToKey(Key key) {
+  public int compareToKey(Key key) {
     return Arrays.compareUnsigned(bytes, Raw.array(key));
   }
 

@@ -1,4 +1,4 @@
-package dev.rangefence.cache.keys.listings;
+package dev.rangefence.cache.keys.claims;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
