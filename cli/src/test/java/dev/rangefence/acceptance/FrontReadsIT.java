@@ -15,7 +15,6 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.decoder.Decoder;
@@ -46,7 +45,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
-import redis.clients.jedis.Response;
 import redis.clients.jedis.Transaction;
 import redis.clients.jedis.util.SafeEncoder;
 
@@ -191,16 +189,16 @@ class FrontReadsIT {
   }
 
   @Test
-  void aKeyWithNoRowsIsNotFoundAndKeepsItsValue() throws Exception {
+  void aKeyWithNoRowsIsAbsentInEveryInterface() throws Exception {
     Key none = Key.of("sql/t/404");
     assertThat(client.getAll(List.of(ROW, none)))
         .extracting(Versioned::found)
         .containsExactly(true, false);
-    assertThat(Decoder.of(client, Bytes::toUtf8, 1 << 20).get(none)).contains("[]");
-    assertThat(Cli.on(cluster).ok("get", none).out()).isEqualTo("[]");
+    assertThat(Decoder.of(client, Bytes::toUtf8, 1 << 20).get(none)).isEmpty();
+    Cli.on(cluster).run("get", none).exits(1);
     try (Jedis redis = gateway()) {
-      assertThat(redis.get(none.toUtf8())).isEqualTo("[]");
-      assertThat(text(send(redis, "RF.STEP", bytes("0"), "GET", none))).contains("[[[], ");
+      assertThat(redis.get(none.toUtf8())).isNull();
+      assertThat(text(send(redis, "RF.STEP", bytes("0"), "GET", none))).contains("[[null, -");
     }
   }
 
@@ -239,15 +237,14 @@ class FrontReadsIT {
   }
 
   @Test
-  void existsIsRefusedSinceItCouldOnlySayYes() throws Exception {
+  void existsCountsTheKeysThatHaveRows() throws Exception {
     try (Jedis redis = gateway()) {
-      assertThatThrownBy(() -> redis.exists("none", "sql/t/404")).hasMessageContaining("no rows");
+      assertThat(redis.exists("none", "sql/t/404", ROW.toUtf8())).isOne();
       try (Transaction queued = redis.multi()) {
-        Response<Boolean> exists = queued.exists("sql/t/404");
-        queued.exec();
-        assertThatThrownBy(exists::get).hasMessageContaining("no rows");
+        queued.exists("sql/t/404");
+        queued.exists(ROW.toUtf8());
+        assertThat(queued.exec()).containsExactly(false, true);
       }
-      assertThat(redis.exists("none", Fronted.RESERVATION.toUtf8())).isOne();
     }
   }
 
@@ -263,9 +260,9 @@ class FrontReadsIT {
                   .gather(Gatherers.windowFixed(1024))
                   .flatMap(step -> view.getAll(step).stream())
                   .toList());
-      assertThat(answers.stream().map(it -> it.value().toUtf8()))
+      assertThat(answers.stream().map(it -> it.found() ? it.value().toUtf8() : null))
           .hasSize(9 * 1024)
-          .startsWith("[]", "[{\"n\":3}]", "[{\"n\":3}]", "[]");
+          .startsWith(null, "[{\"n\":3}]", "[{\"n\":3}]", null);
     }
   }
 

@@ -26,7 +26,7 @@ public final class GetAllCommand extends TargetedCommand {
     for (int i = 0; i < keys.size(); i++) {
       Versioned answer = answers.get(i);
       Output.json(
-          answer.hasValue()
+          answer.found()
               ? Line.of(keys.get(i), answer.value(), answer.version())
               : Line.of(keys.get(i), answer.version()));
     }

@@ -32,7 +32,7 @@ public final class GetCommand extends TargetedCommand {
   protected void run() throws IOException {
     Key key = argument.key();
     Versioned answer = target.client(timeout.duration).get(key);
-    if (!answer.hasValue()) {
+    if (!answer.found()) {
       if (json) {
         Output.json(Line.ofMissing(key, answer.version()));
       }

@@ -107,7 +107,7 @@ public interface RangefenceClient extends AutoCloseable {
           int found = 0;
           for (int index = 0; index < answers.size(); index++) {
             Versioned answer = answers.get(index);
-            if (answer.hasValue()) {
+            if (answer.found()) {
               found++;
               reader.foundToKeep(index, answer.version(), answer.value());
             } else {

@@ -2,14 +2,13 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Fronted;
 import java.util.NoSuchElementException;
 
 /**
  * What a read found: a value and its version, or nothing. It is immutable, so the client hands the
  * same bytes to every reader without copying them.
  *
- * @param value the key's value; asking for it throws unless the key {@linkplain #hasValue has one}
+ * @param value the key's value; asking for it throws unless the key {@linkplain #found has one}
  * @param version equals {@link Version#ABSENT} if the key has no value, and then tells that absence
  *     from others as a {@linkplain Condition#ifVersion condition}
  */
@@ -18,15 +17,10 @@ public record Versioned(Bytes value, Version version) {
   public static final Versioned ABSENT = new Versioned(Bytes.EMPTY, Version.ABSENT);
 
   /**
-   * Whether the key has a value. An empty value is a value. The key of a fronted table is found
-   * only if it has rows.
+   * Whether the key has a value. An empty value is a value. The key of a fronted table has one only
+   * if it has rows.
    */
   public boolean found() {
-    return hasValue() && !(Fronted.isVersion(version.value()) && value.equals(Fronted.NO_ROWS));
-  }
-
-  /** As {@link #found}, but also true for a fronted key with no rows, whose value is {@code []}. */
-  public boolean hasValue() {
     return !version.isAbsent();
   }
 
@@ -37,7 +31,7 @@ public record Versioned(Bytes value, Version version) {
    */
   @Override
   public Bytes value() {
-    if (!hasValue()) {
+    if (!found()) {
       throw new NoSuchElementException("the key has no value");
     }
     return value;

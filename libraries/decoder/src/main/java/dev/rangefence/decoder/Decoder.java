@@ -118,7 +118,7 @@ public final class Decoder<T> {
    * @param answer what this decoder's client found for {@code key}
    */
   public Optional<T> decode(Key key, Versioned answer) {
-    if (!answer.hasValue()) {
+    if (!answer.found()) {
       return Optional.empty();
     }
     Parsed<T> parsed = kept.getIfPresent(key);

@@ -8,7 +8,6 @@ import dev.rangefence.client.Reason;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Fronted;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -39,16 +38,11 @@ public final class Values {
   }
 
   /**
-   * Whether the key has a value. An empty value is a value. The key of a fronted table is found
-   * only if it has rows, and otherwise has the value {@code []}.
+   * Whether the key has a value. An empty value is a value. The key of a fronted table has one only
+   * if it has rows.
    */
   public boolean found(int index) {
-    if (!isLocal(index)) {
-      return requireNonNull(fetched[index]).found();
-    }
-    return local.value(index).byteSize() == Fronted.NO_ROWS.length()
-        ? local.copy(index).found()
-        : !local.version(index).isAbsent();
+    return !version(index).isAbsent();
   }
 
   /** The value's version, which equals {@link Version#ABSENT} if the key has none. */

@@ -15,7 +15,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
-import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.time.Loop;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
@@ -68,25 +67,6 @@ final class LocalReadsTest extends OwningServer {
             (RangefenceClient) remote,
             MAX_COPIED_BYTES,
             ThreadLocalRandom::current);
-  }
-
-  @Test
-  void aFrontedKeyIsFoundOnlyIfItHasRows() {
-    Version fronted = Fronted.freshVersion(true, () -> 1);
-    Versioned[] answers = {
-      new Versioned(Fronted.NO_ROWS, fronted),
-      new Versioned(Bytes.utf8("[{}]"), fronted),
-      new Versioned(Fronted.NO_ROWS, new Version(1)),
-      Versioned.ABSENT
-    };
-    Findings none = Findings.take(answers.length);
-    none.clear();
-    Values values = new Values(none, answers);
-
-    assertThat(Stream.of(0, 1, 2, 3).map(values::found)).containsExactly(false, true, true, false);
-    assertThat(values.copy(0).value()).isEqualTo(Fronted.NO_ROWS);
-    values.endLoan();
-    none.giveBack();
   }
 
   @Test

@@ -28,7 +28,7 @@ interface Answers {
       @Override
       public Resp value(int index) {
         Versioned answer = found.get(index);
-        return answer.hasValue() ? new Resp.Bulk(answer.value()) : new Resp.Null();
+        return answer.found() ? new Resp.Bulk(answer.value()) : new Resp.Null();
       }
     };
   }

@@ -28,6 +28,8 @@ final class FrontedLoad {
   static final String NAME = "t";
   private static final List<Key> KEYS =
       IntStream.range(0, 12).mapToObj(id -> Key.of(Fronted.PREFIX + NAME + "/" + id)).toList();
+  private static final List<Bytes> VALUES =
+      List.of(Fronted.NO_ROWS, Bytes.utf8("[1]"), Bytes.utf8("[2]"));
 
   final SimFrontedDatabase database;
   private final RandomGenerator random;
@@ -92,7 +94,7 @@ final class FrontedLoad {
   /** There are few, so that values come back. */
   private Map<Key, Bytes> valuesFor(List<Key> keys) {
     Map<Key, Bytes> values = new LinkedHashMap<>();
-    keys.forEach(key -> values.put(key, Bytes.utf8("[" + random.nextInt(3) + "]")));
+    keys.forEach(key -> values.put(key, VALUES.get(random.nextInt(VALUES.size()))));
     return values;
   }
 
@@ -111,7 +113,8 @@ final class FrontedLoad {
                                 rest -> Stream.concat(head.stream(), rest.stream()).toList())));
     tally.add("fronted keys from leased copies", client.stats().local() - localBefore);
     read.thenAccept(answers -> {
-      List<Bytes> values = answers.stream().map(Versioned::value).toList();
+      List<Bytes> values =
+          answers.stream().map(it -> it.found() ? it.value() : Fronted.NO_ROWS).toList();
       tally.add("fronted reads");
       if (database.states().subList(first, database.states().size()).stream()
           .noneMatch(state -> keys.stream().map(state::get).toList().equals(values))) {

@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -98,10 +101,36 @@ final class FrontedReadsTest {
   }
 
   @Test
-  @ExpectedToFail("its value is [], so Node, Redis clients, decoders and readInPlace get a value")
-  void aKeyWithNoRowsHasNoValue() {
+  void aKeyWithNoRowsIsMissingForReadersInPlaceAlsoOnceItIsLeased() {
     commit(COLD.getFirst(), Fronted.NO_ROWS);
-    assertThat(world.await(client.getAsync(COLD.getFirst())).hasValue()).isFalse();
+    for (int read = 0; read < 50; read++) {
+      Map<Integer, Boolean> found = new HashMap<>();
+      ProvisionalReader reader =
+          new ProvisionalReader() {
+            @Override
+            public void found(int index, Version version, ByteBuffer value) {
+              found.put(index, true);
+            }
+
+            @Override
+            public void missing(int index) {
+              found.put(index, false);
+            }
+
+            @Override
+            public void withdrawn(int index) {
+              found.remove(index);
+            }
+          };
+      assertThat(world.await(client.readInPlace(COLD, reader))).isOne();
+      assertThat(found).isEqualTo(Map.of(0, false, 1, true));
+      assertThat(world.await(client.getAsync(COLD.getFirst()))).isEqualTo(Versioned.ABSENT);
+      world.runFor(Duration.ofMillis(50));
+    }
+    assertThat(client.getAsync(COLD.getFirst())).as("from a leased copy").isDone();
+
+    commit(COLD.getFirst(), ROWS);
+    assertThat(world.await(client.getAsync(COLD.getFirst())).value()).isEqualTo(ROWS);
   }
 
   @Test

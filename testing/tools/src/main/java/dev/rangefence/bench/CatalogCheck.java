@@ -7,6 +7,7 @@ import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.cluster.ApplicationDatabase;
 import dev.rangefence.cluster.ClusterException;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.front.FrontAdmin;
 import dev.rangefence.launcher.Output.Table;
@@ -179,7 +180,8 @@ final class CatalogCheck {
   private static long[] numbersIn(Versioned rows) {
     LongStream.Builder numbers = LongStream.builder();
     long number = -1;
-    for (ByteBuffer json = rows.value().asBuffer(); json.hasRemaining(); ) {
+    for (ByteBuffer json = (rows.found() ? rows.value() : Bytes.EMPTY).asBuffer();
+        json.hasRemaining(); ) {
       int digit = json.get() - '0';
       if (digit >= 0 && digit <= 9) {
         number = Math.max(number, 0) * 10 + digit;

@@ -19,7 +19,14 @@ public final class Fronted {
   /** An ordinary stored key. It exists before any fronted row is served (F11). */
   public static final Key RESERVATION = Key.of("rangefence-fronts-sql-5f0c1b7e");
 
+  /**
+   * What a key with no rows holds in servers, in copies and on the wire. As a value it has a
+   * version to confirm, to lease and to tell from a later absence. No caller is shown it.
+   */
   public static final Bytes NO_ROWS = Bytes.utf8("[]");
+
+  /** The version that a caller is shown for a key with no rows. No condition on it holds. */
+  public static final Version ABSENT = Absence.of(Version.ABSENT);
 
   /** Begins the cause of a refusal that any server would repeat. */
   public static final String UNREADABLE = "the fronted key cannot be read: ";
@@ -62,6 +69,11 @@ public final class Fronted {
   public static Version freshVersion(boolean kept, RandomGenerator random) {
     long bits = random.nextLong() >>> (Long.SIZE - RANDOM_BITS);
     return new Version(((kept ? KEPT : FLEETING) << RANDOM_BITS) | bits);
+  }
+
+  /** Whether an answer stands for {@link #NO_ROWS}. Any array with a row is longer. */
+  public static boolean hasNoRows(long version, long valueBytes) {
+    return valueBytes == NO_ROWS.length() && isVersion(version);
   }
 
   public static boolean isVersion(long version) {

@@ -52,6 +52,11 @@ public final class Copy {
     length = bytes;
   }
 
+  /** The bytes of a value that was found leased. */
+  public int length() {
+    return own == null ? length : own.length();
+  }
+
   /** The value, for a request that offers its version. See {@link CopyTable#confirmed}. */
   public Payload offer() {
     return stored != null ? stored : keep();

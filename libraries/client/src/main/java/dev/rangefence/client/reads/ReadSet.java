@@ -10,6 +10,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Compression;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.protocol.LentBytes;
 import java.nio.ByteBuffer;
@@ -65,7 +66,8 @@ public final class ReadSet {
   /** Made with the first answer that is not {@link Timed#HIT}, which null stands for. */
   private @Nullable Timed[] times = NO_TIMES;
 
-  private int found;
+  /** The slots that a reader has been told are missing. */
+  private @Nullable BitSet missing;
 
   // Over all answers, and some that have been replaced. They prove nearly every snapshot.
   private long maxFrom = Long.MIN_VALUE;
@@ -134,7 +136,6 @@ public final class ReadSet {
       Timed timed = beside.timed(slot);
       long later = beside.startNanos - startNanos;
       int own = size - beside.size + slot;
-      found += Long.signum(beside.version(slot));
       put(
           own,
           beside.encodedVersion(slot),
@@ -210,11 +211,10 @@ public final class ReadSet {
     answered++;
     maxFrom = Math.max(maxFrom, 0);
     minUntil = Math.min(minUntil, 0);
-    found += Long.signum(version);
     if (provisional == null) {
       hold(slot, leased.keep());
-    } else if (version == 0) {
-      provisional.missing(slot);
+    } else if (isAbsence(version, leased.length())) {
+      showMissing(provisional, slot);
     } else {
       leased.showTo(provisional, slot);
     }
@@ -235,10 +235,10 @@ public final class ReadSet {
       return;
     }
     contradicted |= shown != null && shown.get(slot);
-    found += Long.signum(version) - Long.signum(version(slot));
     put(slot, encoded, value, from, until, group);
     if (provisional != null) {
       if (replaces) {
+        missing().clear(slot);
         provisional.withdrawn(slot);
       }
       show(provisional, slot, version, value);
@@ -300,8 +300,11 @@ public final class ReadSet {
   }
 
   public Versioned versioned(int slot) {
-    return version(slot) == 0
-        ? new Versioned(Bytes.EMPTY, Version.decode(encodedVersion(slot)))
+    if (version(slot) == 0) {
+      return new Versioned(Bytes.EMPTY, Version.decode(encodedVersion(slot)));
+    }
+    return Fronted.hasNoRows(version(slot), value(slot).length())
+        ? new Versioned(Bytes.EMPTY, Fronted.ABSENT)
         : new Versioned(keep(slot), new Version(version(slot)));
   }
 
@@ -318,12 +321,28 @@ public final class ReadSet {
     for (int slot = 0; holdsValues() && slot < size; slot++) {
       show(reader, slot, version(slot), value(slot));
     }
-    return found;
+    return size - (missing == null ? 0 : missing.cardinality());
   }
 
-  private static void show(ValueReader reader, int slot, long version, Payload value) {
-    if (version == 0) {
-      reader.missing(slot);
+  private static boolean isAbsence(long version, int valueBytes) {
+    return version == 0 || Fronted.hasNoRows(version, valueBytes);
+  }
+
+  private BitSet missing() {
+    if (missing == null) {
+      missing = new BitSet();
+    }
+    return missing;
+  }
+
+  private void showMissing(ValueReader reader, int slot) {
+    missing().set(slot);
+    reader.missing(slot);
+  }
+
+  private void show(ValueReader reader, int slot, long version, Payload value) {
+    if (isAbsence(version, value.length())) {
+      showMissing(reader, slot);
     } else if (value instanceof Bytes || Compression.isCompressed(value)) {
       reader.foundToKeep(slot, new Version(version), onHeap(value));
     } else {

@@ -120,7 +120,7 @@ final class CheckedReaders implements AutoCloseable {
   }
 
   private static List<String> texts(List<Versioned> answers) {
-    return answers.stream().map(answer -> answer.value().toUtf8()).toList();
+    return answers.stream().map(answer -> answer.found() ? answer.value().toUtf8() : null).toList();
   }
 
   private @Nullable List<String> attempt(Function<List<Key>, List<String>> way, List<Key> keys) {
@@ -252,7 +252,7 @@ final class CheckedReaders implements AutoCloseable {
     if (json != null && json.matches("\\[\\{\"n\":\\d+}]")) {
       return Long.parseLong(json.replaceAll("\\D", ""));
     }
-    return "[]".equals(json) ? NO_ROW : Long.MIN_VALUE;
+    return json == null ? NO_ROW : Long.MIN_VALUE;
   }
 
   String lastFailure() {
