@@ -127,7 +127,7 @@ record Library(RangefenceClient client) implements Door {
     List<String> listed = new ArrayList<>();
     Optional<ListCursor> next = Optional.of(ListCursor.of(Prefix.of(prefix)).limit(2));
     while (next.isPresent()) {
-      Listing page = view.list(next.get());
+      Listing page = view.listPage(next.get());
       listed.addAll(names(page));
       next = page.next();
     }

@@ -97,9 +97,9 @@ public final class Catalog {
       return false;
     }
     ListCursor some = ListCursor.of(grantsOn(id)).limit(GRANTS_PER_BATCH);
-    for (List<String> groups = client.list(some).names();
+    for (List<String> groups = client.listPage(some).names();
         !groups.isEmpty();
-        groups = client.list(some).names()) {
+        groups = client.listPage(some).names()) {
       Batch batch = new Batch();
       groups.forEach(group -> batch.delete(grantKey(id, group)).delete(indexKey(id, group)));
       client.commit(batch);

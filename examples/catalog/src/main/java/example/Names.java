@@ -1,7 +1,6 @@
 package example;
 
 import dev.rangefence.client.ListCursor;
-import dev.rangefence.client.Listing;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
@@ -12,7 +11,7 @@ import java.util.regex.Pattern;
 /** Sets of names, each kept as the keys under a prefix. */
 final class Names {
   private static final Pattern NAME = Pattern.compile("[\\w.-]{1,128}");
-  private static final int PAGES_PER_STEP = 1024;
+  private static final int SETS_PER_STEP = 1024;
 
   private Names() {}
 
@@ -31,15 +30,9 @@ final class Names {
   /** The names in all these sets, in one round trip unless they are very many or very large. */
   static List<String> in(Snapshot view, List<Prefix> sets) {
     List<String> names = new ArrayList<>();
-    List<ListCursor> left = new ArrayList<>(sets.stream().map(ListCursor::of).toList());
-    while (!left.isEmpty()) {
-      List<ListCursor> step = left.subList(0, Math.min(left.size(), PAGES_PER_STEP));
-      List<Listing> pages = view.listAll(step);
-      step.clear();
-      for (Listing page : pages) {
-        names.addAll(page.names());
-        page.next().ifPresent(left::add);
-      }
+    for (int from = 0; from < sets.size(); from += SETS_PER_STEP) {
+      view.listAll(sets.stream().skip(from).limit(SETS_PER_STEP).map(ListCursor::of).toList())
+          .forEach(listing -> names.addAll(listing.names()));
     }
     return names;
   }

@@ -148,12 +148,12 @@ final class BatchesIT {
       keys("{shop}/table/", from, from + 500).forEach(key -> batch.put(key, VALUE));
       client.commit(batch);
     }
-    assertThat(keysOf(pages(client::list, tables))).isEqualTo(keys("{shop}/table/", 0, 2500));
+    assertThat(keysOf(pages(client::listPage, tables))).isEqualTo(keys("{shop}/table/", 0, 2500));
     long fetches = app.serverStats().count(Count.STORAGE_LISTINGS);
 
     client.commit(
         new Batch().delete(key("{shop}/table/", 0)).put(key("{shop}/table/", 2500), VALUE));
-    List<Listing> pages = pages(app::list, tables);
+    List<Listing> pages = pages(app::listPage, tables);
 
     assertThat(keysOf(pages)).isEqualTo(keys("{shop}/table/", 1, 2501));
     assertThat(app.serverStats().count(Count.STORAGE_LISTINGS)).isPositive().isEqualTo(fetches);
@@ -209,7 +209,8 @@ final class BatchesIT {
       do {
         List<Versioned> values =
             app.snapshot(view ->
-                view.getAll(keysOf(pages(view::list, ListCursor.of(Prefix.of(names)).limit(8)))));
+                view.getAll(
+                    keysOf(pages(view::listPage, ListCursor.of(Prefix.of(names)).limit(8)))));
         assertThat(values).hasSize(30).allMatch(Versioned::found);
       } while (!renames.isDone());
       renames.get();
@@ -226,7 +227,7 @@ final class BatchesIT {
     assertThat(client.list(Prefix.of("{shop}/last/")).keys()).containsExactly(last);
     List<Listing> snapshot =
         client.snapshot(
-            view -> pages(view::list, ListCursor.of(Prefix.of("{shop}/name/")).limit(8)));
+            view -> pages(view::listPage, ListCursor.of(Prefix.of("{shop}/name/")).limit(8)));
     assertThat(keysOf(snapshot)).isEqualTo(keys("{shop}/name/", 300, 330));
     assertThat(cluster.admin().locate(SHOP.position()).join().owner())
         .as("the answers did not wait for a takeover")

@@ -85,7 +85,7 @@ public final class ListCommand extends TargetedCommand {
     while (next != null && left > 0) {
       ListCursor start = next;
       int wanted = (int) Math.min(left, KEYS_PER_SNAPSHOT);
-      Part part = client.snapshot(view -> read(view::list, start, wanted));
+      Part part = client.snapshot(view -> read(view::listPage, start, wanted));
       for (Listing.Item item : part.items()) {
         printer.print(item);
       }

@@ -74,14 +74,14 @@ public final class Batch {
   }
 
   /**
-   * Requires that a prefix holds exactly the keys and versions that a listing showed, on all its
-   * pages. The listings of one batch may have 65,536 keys together.
+   * Requires that a prefix holds exactly the keys and versions that a listing showed. The listings
+   * of one batch may have 65,536 keys together.
    *
-   * @param lastPage the page that has no {@link Listing#next}
+   * @param listing a whole listing, or the last of its pages
    * @throws IllegalArgumentException unless the listing went from the prefix's start to its end
    */
-  public Batch checkUnchanged(Listing lastPage) {
-    return check(lastPage.prefix(), lastPage.fingerprintOfAllPages());
+  public Batch checkUnchanged(Listing listing) {
+    return check(listing.prefix(), listing.fingerprintOfAllPages());
   }
 
   /**

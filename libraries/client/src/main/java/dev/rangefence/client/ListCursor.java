@@ -9,7 +9,7 @@ import dev.rangefence.protocol.PageRequest;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Names one page of a {@link Listing}. It is immutable, and holds nothing open on any server. */
+/** Says where a {@link Listing} begins. It is immutable, and holds nothing open on any server. */
 public final class ListCursor {
   private final PageRequest request;
 
@@ -24,7 +24,7 @@ public final class ListCursor {
     this.earlier = earlier;
   }
 
-  /** The first 1,000 keys under {@code prefix}. */
+  /** Begins at the first key under {@code prefix}. Its pages have up to 1,000 keys. */
   public static ListCursor of(Prefix prefix) {
     return new ListCursor(
         new PageRequest(prefix, null, Limits.MAX_KEYS_PER_PAGE), Fingerprint.EMPTY, false);
@@ -41,7 +41,7 @@ public final class ListCursor {
   }
 
   /**
-   * Sets the size of this page and of those that follow it.
+   * Sets the size of this page and of those that follow it, for {@code listPage}.
    *
    * @throws IllegalArgumentException unless it is from 1 to 1,000
    */

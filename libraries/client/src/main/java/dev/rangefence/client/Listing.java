@@ -11,24 +11,24 @@ import dev.rangefence.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of the keys under a prefix, as of one instant, in the order of their unsigned bytes. It
- * is immutable.
- *
- * <pre>{@code
- * Listing page = client.list(Prefix.of("{shop}/table/"));
- * show(page.keys());
- * while (page.next().isPresent()) {
- *   page = client.list(page.next().get());
- *   show(page.keys());
- * }
- * }</pre>
+ * The keys under a prefix, as of one instant, in the order of their unsigned bytes. It is
+ * immutable. One from {@code list} has all of them. One from {@code listPage} has only a page, and
+ * names the {@link #next}.
  */
 public final class Listing {
+  /** The most keys that {@code list} gives for one prefix. Read more of them in pages. */
+  public static final int MAX_KEYS = 131_072;
+
   /** A key that has a value, and the version of that value. */
   public record Item(Key key, Version version) {}
+
+  /** The pages before {@link #page}, if this is a whole listing of several. */
+  private final List<Listing> earlier;
 
   private final ListCursor cursor;
   private final Bytes page;
@@ -49,9 +49,34 @@ public final class Listing {
   }
 
   Listing(ListCursor cursor, Bytes page, @Nullable List<Versioned> values) {
+    this(List.of(), cursor, page, values);
+  }
+
+  private Listing(
+      List<Listing> earlier, ListCursor cursor, Bytes page, @Nullable List<Versioned> values) {
+    this.earlier = earlier;
     this.cursor = cursor;
     this.page = page;
     this.values = values;
+  }
+
+  /** Takes successive pages of one instant. They stay packed. */
+  static Listing joining(List<Listing> pages) {
+    Listing last = pages.get(pages.size() - 1);
+    if (pages.size() == 1) {
+      return last;
+    }
+    List<Versioned> values =
+        last.values == null ? null : pages.stream().flatMap(it -> it.values().stream()).toList();
+    return new Listing(
+        List.copyOf(pages.subList(0, pages.size() - 1)), last.cursor, last.page, values);
+  }
+
+  private <T> List<T> afterEarlier(Function<Listing, List<T>> ofPage, List<T> ofLast) {
+    return earlier.isEmpty()
+        ? ofLast
+        : Stream.concat(earlier.stream().map(ofPage).flatMap(List::stream), ofLast.stream())
+            .toList();
   }
 
   private static Bytes pack(Prefix prefix, List<Item> items, boolean more) {
@@ -69,7 +94,7 @@ public final class Listing {
     if (ofItsKeys.size() != size()) {
       throw new IllegalArgumentException(ofItsKeys.size() + " values for " + this);
     }
-    Listing filled = new Listing(cursor, page, List.copyOf(ofItsKeys));
+    Listing filled = new Listing(earlier, cursor, page, List.copyOf(ofItsKeys));
     filled.items = items;
     filled.twin = twin;
     return filled;
@@ -80,30 +105,34 @@ public final class Listing {
     twin = same;
   }
 
-  /** The keys of this page, with their versions. */
+  /** The keys, with their versions. */
   public List<Item> items() {
     List<Item> unpacked = twin == null ? items : twin.items();
     if (unpacked == null) {
       List<Reply.ListedKey> rows = PageValue.rows(prefix(), page);
-      unpacked = rows.stream().map(row -> new Item(row.key(), row.version())).toList();
+      unpacked =
+          afterEarlier(
+              Listing::items,
+              rows.stream().map(row -> new Item(row.key(), row.version())).toList());
       items = unpacked;
     }
     return unpacked;
   }
 
-  /** The keys of this page. */
+  /** The keys. */
   public List<Key> keys() {
     return items().stream().map(Item::key).toList();
   }
 
-  /** How many keys this page has. */
+  /** How many keys it has. */
   public int size() {
-    return PageValue.size(page);
+    int size = PageValue.size(page);
+    return earlier.isEmpty() ? size : size + earlier.stream().mapToInt(Listing::size).sum();
   }
 
   /** The sum of its keys' lengths. They take that memory only once {@link #keys} is called. */
   public long keyBytes() {
-    return PageValue.keyBytes(prefix(), page);
+    return earlier.stream().mapToLong(Listing::keyBytes).sum() + PageValue.keyBytes(prefix(), page);
   }
 
   /**
@@ -112,13 +141,13 @@ public final class Listing {
    * @throws IllegalStateException if that part of a key is not UTF-8
    */
   public List<String> names() {
-    return PageValue.names(page);
+    return afterEarlier(Listing::names, PageValue.names(page));
   }
 
   /**
    * The values of its keys, in their order and as of the same instant.
    *
-   * @throws IllegalStateException unless the page was listed {@link ListCursor#withValues}
+   * @throws IllegalStateException unless it was listed {@link ListCursor#withValues}
    */
   public List<Versioned> values() {
     if (values == null) {
@@ -127,14 +156,18 @@ public final class Listing {
     return values;
   }
 
-  /** The page after this one, or nothing if this is the last. */
+  /** The page after this one, or nothing if no key follows. */
   public Optional<ListCursor> next() {
-    if (!PageValue.hasMore(page)) {
+    if (!hasMore()) {
       return Optional.empty();
     }
     Key last = PageValue.lastKey(prefix(), page);
     PageRequest following = new PageRequest(prefix(), last, cursor.limit());
     return Optional.of(new ListCursor(following, fingerprintSoFar(), cursor.bringsValues()));
+  }
+
+  boolean hasMore() {
+    return PageValue.hasMore(page);
   }
 
   /** How many values this page is to come with. */
@@ -169,7 +202,7 @@ public final class Listing {
    * A short text that stands for the keys and versions of all pages, for {@link
    * Batch#checkUnchanged(Prefix, String)} in another process.
    *
-   * @throws IllegalArgumentException unless this is the last page of a listing from the start
+   * @throws IllegalArgumentException unless this is a whole listing, or its last page
    */
   public String digest() {
     return fingerprintOfAllPages().toText();
@@ -181,11 +214,9 @@ public final class Listing {
 
   Fingerprint fingerprintOfAllPages() {
     Fingerprint all = fingerprintSoFar();
-    if (PageValue.hasMore(page) || all == null) {
+    if (hasMore() || all == null) {
       throw new IllegalArgumentException(
-          "only a whole listing can be checked: begin at the start of "
-              + prefix()
-              + ", follow next(), and pass the last page");
+          "only a whole listing can be checked: list " + prefix() + " from its start to its end");
     }
     return all;
   }
@@ -203,7 +234,7 @@ public final class Listing {
 
   @Override
   public String toString() {
-    String end = PageValue.hasMore(page) ? ", and more]" : "]";
+    String end = hasMore() ? ", and more]" : "]";
     return "Listing[" + size() + " keys under " + prefix() + end;
   }
 }

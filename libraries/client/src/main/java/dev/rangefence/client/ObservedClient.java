@@ -77,6 +77,11 @@ final class ObservedClient implements RangefenceClient {
   }
 
   @Override
+  public CompletableFuture<Listing> listPageAsync(ListCursor cursor, Duration timeout) {
+    return timeAsync(Kind.LIST, () -> client.listPageAsync(cursor, timeout));
+  }
+
+  @Override
   public CompletableFuture<Page> scan(Interval positions, @Nullable Key after) {
     return timeAsync(Kind.SCAN, () -> client.scan(positions, after));
   }

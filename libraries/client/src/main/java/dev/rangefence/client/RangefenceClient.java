@@ -239,15 +239,20 @@ public interface RangefenceClient extends AutoCloseable {
   CompletableFuture<BatchOutcome> write(Batch batch, Duration timeout);
 
   /**
-   * Lists the first 1,000 keys under a prefix. The page is as fresh as any read.
+   * Lists all keys under a prefix, as of one instant during the call.
    *
-   * @throws ReadException if no fresh answer could be had
+   * @throws ReadException if no fresh answer could be had, or the prefix has more than {@link
+   *     Listing#MAX_KEYS}
    */
   default Listing list(Prefix prefix) {
     return list(ListCursor.of(prefix));
   }
 
-  /** As {@link #list(Prefix)}, for any page. */
+  /**
+   * As {@link #list(Prefix)}, for all keys from a cursor on, or with their values.
+   *
+   * @throws IllegalArgumentException if the cursor has a limit, which is for {@link #listPage}
+   */
   default Listing list(ListCursor cursor) {
     requireMayBlock();
     return Blocking.read(listAsync(cursor), readTimeout());
@@ -264,10 +269,13 @@ public interface RangefenceClient extends AutoCloseable {
   }
 
   /** As {@link #listAsync(ListCursor)}, with a timeout of its own. */
-  CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout);
+  default CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+    WholeListings.requireNoLimit(cursor);
+    return snapshotAsync(view -> view.listAsync(cursor), timeout);
+  }
 
   /**
-   * Lists up to 1,024 pages as of one instant, under any tags, and answers in their order.
+   * Makes up to 1,024 whole listings as of one instant, under any tags, and answers in their order.
    *
    * @throws ReadException if no fresh answer could be had
    */
@@ -285,8 +293,34 @@ public interface RangefenceClient extends AutoCloseable {
   default CompletableFuture<List<Listing>> listAllAsync(
       List<ListCursor> cursors, Duration timeout) {
     List<ListCursor> fixed = List.copyOf(cursors);
+    fixed.forEach(WholeListings::requireNoLimit);
     return snapshotAsync(view -> view.listAllAsync(fixed), timeout);
   }
+
+  /**
+   * Lists one page of up to 1,000 keys. More may follow, so decide nothing from a key's absence
+   * here. Each page is of its own instant, unless they are read in one {@link #snapshot}.
+   *
+   * <pre>{@code
+   * Listing page = client.listPage(ListCursor.of(prefix).limit(50));
+   * show(page.keys());
+   * page.next().ifPresent(cursor -> show(client.listPage(cursor).keys()));
+   * }</pre>
+   *
+   * @throws ReadException if no fresh answer could be had
+   */
+  default Listing listPage(ListCursor cursor) {
+    requireMayBlock();
+    return Blocking.read(listPageAsync(cursor), readTimeout());
+  }
+
+  /** As {@link #listPage}. The future fails only with a {@link ReadException}. */
+  default CompletableFuture<Listing> listPageAsync(ListCursor cursor) {
+    return listPageAsync(cursor, readTimeout());
+  }
+
+  /** As {@link #listPageAsync(ListCursor)}, with a timeout of its own. */
+  CompletableFuture<Listing> listPageAsync(ListCursor cursor, Duration timeout);
 
   /**
    * Reads the next page of all keys that have a value, from storage, in the order of {@link

@@ -263,10 +263,10 @@ final class RoutingClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+  public CompletableFuture<Listing> listPageAsync(ListCursor cursor, Duration timeout) {
     Objects.requireNonNull(cursor, "the cursor is null");
     return cursor.bringsValues()
-        ? snapshotAsync(view -> view.listAsync(cursor), timeout)
+        ? snapshotAsync(view -> view.listPageAsync(cursor), timeout)
         : read(
             List.of(cursor.name()), null, set -> new Listing(cursor, set.keep(0), null), timeout);
   }

@@ -33,13 +33,15 @@ public interface Snapshot {
   /** As {@link #getAll}. The future fails only with a {@link ReadException}. */
   CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys);
 
-  /** Lists the first 1,000 keys under a prefix. */
+  /** Lists all keys under a prefix, as {@link RangefenceClient#list(Prefix)} does. */
   default Listing list(Prefix prefix) {
     return list(ListCursor.of(prefix));
   }
 
-  /** Lists any page. All pages that one run is shown are of its one instant. */
-  Listing list(ListCursor cursor);
+  /** Lists all keys from a cursor on, as {@link RangefenceClient#list(ListCursor)} does. */
+  default Listing list(ListCursor cursor) {
+    return listAll(List.of(cursor)).get(0);
+  }
 
   /** As {@link #list(Prefix)}. The future fails only with a {@link ReadException}. */
   default CompletableFuture<Listing> listAsync(Prefix prefix) {
@@ -47,17 +49,33 @@ public interface Snapshot {
   }
 
   /** As {@link #list(ListCursor)}. The future fails only with a {@link ReadException}. */
-  CompletableFuture<Listing> listAsync(ListCursor cursor);
+  default CompletableFuture<Listing> listAsync(ListCursor cursor) {
+    return listAllAsync(List.of(cursor)).thenApply(listings -> listings.get(0));
+  }
 
-  /** Lists up to 1,024 pages in one step, and answers in their order. */
+  /** Makes up to 1,024 whole listings side by side, and answers in their order. */
   default List<Listing> listAll(List<ListCursor> cursors) {
-    return cursors.stream().map(this::list).toList();
+    return WholeListings.read(this, cursors);
   }
 
   /** As {@link #listAll}. The future fails only with a {@link ReadException}. */
   default CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> cursors) {
-    List<CompletableFuture<Listing>> pages = cursors.stream().map(this::listAsync).toList();
-    return CompletableFuture.allOf(pages.toArray(new CompletableFuture<?>[0]))
-        .thenApply(none -> pages.stream().map(CompletableFuture::join).toList());
+    return WholeListings.readAsync(this, cursors);
   }
+
+  /** Lists one page, which may not be the last. All pages of one run are of its one instant. */
+  default Listing listPage(ListCursor cursor) {
+    return listPages(List.of(cursor)).get(0);
+  }
+
+  /** As {@link #listPage}. The future fails only with a {@link ReadException}. */
+  default CompletableFuture<Listing> listPageAsync(ListCursor cursor) {
+    return listPagesAsync(List.of(cursor)).thenApply(pages -> pages.get(0));
+  }
+
+  /** Lists up to 1,024 pages in one step, and answers in their order. */
+  List<Listing> listPages(List<ListCursor> cursors);
+
+  /** As {@link #listPages}. The future fails only with a {@link ReadException}. */
+  CompletableFuture<List<Listing>> listPagesAsync(List<ListCursor> cursors);
 }

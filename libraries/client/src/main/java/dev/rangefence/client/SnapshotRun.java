@@ -122,22 +122,12 @@ final class SnapshotRun implements Snapshot {
   }
 
   @Override
-  public Listing list(ListCursor cursor) {
-    return listAll(List.of(cursor)).get(0);
+  public List<Listing> listPages(List<ListCursor> cursors) {
+    return await(() -> listPagesAsync(cursors));
   }
 
   @Override
-  public CompletableFuture<Listing> listAsync(ListCursor cursor) {
-    return listAllAsync(List.of(cursor)).thenApply(pages -> pages.get(0));
-  }
-
-  @Override
-  public List<Listing> listAll(List<ListCursor> cursors) {
-    return await(() -> listAllAsync(cursors));
-  }
-
-  @Override
-  public CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> list) {
+  public CompletableFuture<List<Listing>> listPagesAsync(List<ListCursor> list) {
     ListCursor[] cursors = list.toArray(new ListCursor[0]);
     Key[] names = new Key[cursors.length];
     boolean needsValues = false;

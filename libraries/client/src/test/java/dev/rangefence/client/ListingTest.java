@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import static java.time.Duration.ofMillis;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.rangefence.client.copies.PageNames;
@@ -16,6 +17,7 @@ import dev.rangefence.testkit.SimWorld;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -62,13 +64,13 @@ final class ListingTest {
 
     List<Key> seen =
         snapshot(view ->
-            view.listAsync(ListCursor.of(PREFIX).limit(1))
+            view.listPageAsync(ListCursor.of(PREFIX).limit(1))
                 .thenCompose(first -> {
                   inFirstRun(() -> {
                     cluster.delete(A);
                     cluster.set(Z, "v");
                   });
-                  return view.listAsync(first.next().orElseThrow().limit(10))
+                  return view.listPageAsync(first.next().orElseThrow().limit(10))
                       .thenApply(rest ->
                           Stream.concat(first.keys().stream(), rest.keys().stream()).toList());
                 }));
@@ -119,15 +121,62 @@ final class ListingTest {
     ListCursor others = ListCursor.of(Prefix.of("{u}"));
 
     List<Listing> pages =
-        world.await(client.listAllAsync(List.of(two, others, others.withValues())));
+        snapshot(view -> view.listPagesAsync(List.of(two, others, others.withValues())));
 
     assertThat(pages.get(0).values()).containsExactly(cluster.get(A), cluster.get(M));
     assertThat(pages.get(1).keys()).containsExactly(other);
     assertThatIllegalStateException().isThrownBy(pages.get(1)::values);
     assertThat(pages.get(2).values()).containsExactly(cluster.get(other));
-    assertThat(world.await(client.listAsync(pages.get(0).next().orElseThrow())).values())
+    assertThat(world.await(client.listPageAsync(pages.get(0).next().orElseThrow())).values())
         .containsExactly(cluster.get(Z));
     assertThat(world.await(client.listAllAsync(List.of()))).isEmpty();
+  }
+
+  @Test
+  void aListingHasAllItsKeysValuesAndTheDigestOfItsPages() {
+    List<Key> keys = fill(2001);
+    ListCursor all = ListCursor.of(PREFIX).withValues();
+    Listing lastPage = world.await(client.listPageAsync(all));
+    while (lastPage.next().isPresent()) {
+      lastPage = world.await(client.listPageAsync(lastPage.next().orElseThrow()));
+    }
+
+    List<Listing> listings =
+        world.await(
+            client.listAllAsync(
+                List.of(ListCursor.of(Prefix.of("{u}")), all, all.after(keys.get(0)))));
+
+    assertThat(listings).map(Listing::size).containsExactly(0, 2001, 2000);
+    Listing whole = listings.get(1);
+    assertThat(whole.keys()).isEqualTo(keys);
+    assertThat(whole.values()).isEqualTo(keys.stream().map(cluster::get).toList());
+    assertThat(whole.keyBytes()).isEqualTo(2001L * keys.get(0).length());
+    assertThat(whole.next()).isEmpty();
+    assertThat(whole.digest()).isEqualTo(lastPage.digest());
+    assertThat(world.await(client.listAsync(PREFIX)).names()).hasSize(2001).endsWith("002000");
+  }
+
+  @Test
+  void aListingOfTooManyKeysFailsAndGivesNone() {
+    fill(Listing.MAX_KEYS + 1);
+
+    Throwable thrown = world.await(client.listAsync(PREFIX).handle((none, why) -> why));
+
+    assertThat(((ReadException) Causes.unwrap(thrown)).reason()).isEqualTo(Reason.TOO_LARGE);
+  }
+
+  @Test
+  void aCursorWithALimitIsOnlyForPages() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.listAsync(ListCursor.of(PREFIX).limit(10)))
+        .withMessageContaining("listPage");
+  }
+
+  private List<Key> fill(int count) {
+    List<Key> keys =
+        IntStream.range(0, count).mapToObj(i -> Key.of("{t}/%06d".formatted(i))).toList();
+    keys.forEach(key -> cluster.set(key, "v"));
+    return keys;
   }
 
   @Test

@@ -62,7 +62,7 @@ final class WideReadsTest {
 
     assertThat(world.await(client.listAsync(cursor)).values()).hasSize(100);
     List<ListCursor> three = List.of(cursor, cursor.limit(500), cursor.limit(600));
-    assertTooLarge(client.snapshotAsync(view -> view.listAllAsync(three)));
+    assertTooLarge(client.snapshotAsync(view -> view.listPagesAsync(three)));
   }
 
   @Test

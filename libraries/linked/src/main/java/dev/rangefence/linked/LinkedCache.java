@@ -225,6 +225,11 @@ public final class LinkedCache implements RangefenceClient {
   }
 
   @Override
+  public CompletableFuture<Listing> listPageAsync(ListCursor cursor, Duration timeout) {
+    return calls.track(remote.listPageAsync(cursor, timeout));
+  }
+
+  @Override
   public CompletableFuture<Page> scan(Interval positions, @Nullable Key after) {
     return calls.track(remote.scan(positions, after));
   }

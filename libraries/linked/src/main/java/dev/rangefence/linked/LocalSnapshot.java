@@ -76,12 +76,12 @@ final class LocalSnapshot implements Snapshot {
   }
 
   @Override
-  public Listing list(ListCursor cursor) {
+  public List<Listing> listPages(List<ListCursor> cursors) {
     throw spoil();
   }
 
   @Override
-  public CompletableFuture<Listing> listAsync(ListCursor cursor) {
+  public CompletableFuture<List<Listing>> listPagesAsync(List<ListCursor> cursors) {
     return CompletableFuture.failedFuture(spoil());
   }
 

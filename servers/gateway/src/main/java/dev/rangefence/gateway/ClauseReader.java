@@ -100,7 +100,7 @@ final class ClauseReader {
   }
 
   private CompletableFuture<Void> list(List<WantedPage> wanted) {
-    return view.listAllAsync(wanted.stream().map(WantedPage::cursor).toList())
+    return view.listPagesAsync(wanted.stream().map(WantedPage::cursor).toList())
         .thenCompose(pages -> {
           count(pages);
           List<WantedPage> further = new ArrayList<>();

@@ -167,7 +167,7 @@ final class ScriptedClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+  public CompletableFuture<Listing> listPageAsync(ListCursor cursor, Duration timeout) {
     return run(timeout, () -> pageAt(cursor));
   }
 
@@ -178,7 +178,7 @@ final class ScriptedClient implements RangefenceClient {
             .filter(key -> cursor.after().map(it -> key.compareTo(it) > 0).orElse(true))
             .sorted()
             .toList();
-    List<Key> keys = rest.subList(0, Math.min(keysPerPage, rest.size()));
+    List<Key> keys = rest.subList(0, Math.min(Math.min(keysPerPage, cursor.limit()), rest.size()));
     var items = keys.stream().map(key -> new Listing.Item(key, find(key).version())).toList();
     Listing page = new Listing(cursor, items, keys.size() < rest.size());
     return cursor.bringsValues() ? page.withValues(keys.stream().map(this::find).toList()) : page;
@@ -206,13 +206,18 @@ final class ScriptedClient implements RangefenceClient {
           }
 
           @Override
-          public Listing list(ListCursor cursor) {
+          public List<Listing> listPages(List<ListCursor> cursors) {
             throw new AssertionError("the gateway never blocks");
           }
 
           @Override
-          public CompletableFuture<Listing> listAsync(ListCursor cursor) {
-            return ScriptedClient.this.listAsync(cursor, timeout);
+          public CompletableFuture<List<Listing>> listPagesAsync(List<ListCursor> cursors) {
+            List<CompletableFuture<Listing>> pages =
+                cursors.stream()
+                    .map(cursor -> ScriptedClient.this.listPageAsync(cursor, timeout))
+                    .toList();
+            return CompletableFuture.allOf(pages.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> pages.stream().map(CompletableFuture::join).toList());
           }
         };
     return reader.apply(view).toCompletableFuture();

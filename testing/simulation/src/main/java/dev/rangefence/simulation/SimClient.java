@@ -213,7 +213,7 @@ final class SimClient {
   private CompletableFuture<?> listAll(
       Snapshot view, List<ListCursor> cursors, RecordedRead record, Observation seen) {
     return workload.checked(
-        view.listAllAsync(cursors),
+        view.listPagesAsync(cursors),
         pages -> {
           for (int i = 0; i < pages.size(); i++) {
             ListCursor cursor = cursors.get(i);

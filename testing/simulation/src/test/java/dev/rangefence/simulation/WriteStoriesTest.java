@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Location;
 import dev.rangefence.client.RangefenceClient;
@@ -423,9 +424,9 @@ class WriteStoriesTest extends WriteStory {
   void aCheckOfAListingThatTakesStorageSecondsIsCommitted() {
     Prefix prefix = Prefix.of("{big}/");
     fill(prefix, 12);
-    Listing listing = world.await(app.listAsync(prefix));
+    Listing listing = world.await(app.listPageAsync(ListCursor.of(prefix)));
     while (listing.next().isPresent()) {
-      listing = world.await(app.listAsync(listing.next().get()));
+      listing = world.await(app.listPageAsync(listing.next().get()));
     }
     world.wires().delay("cache-*", "storage-*", ofMillis(250));
 

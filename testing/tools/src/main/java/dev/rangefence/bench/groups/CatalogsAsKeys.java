@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -90,7 +89,7 @@ record CatalogsAsKeys(RangefenceClient client, List<Long> serverPids) implements
       Set<String> principals = principals(view, question.user());
       Table table = finding.join();
       List<String> grantees = new ArrayList<>();
-      toTheirEnds(view, table.grants(), page -> grantees.addAll(page.names()));
+      table.grants().forEach(page -> grantees.addAll(page.names()));
       return Collections.disjoint(principals, grantees)
           ? Optional.empty()
           : Optional.of(table.properties().value().toUtf8());
@@ -128,7 +127,7 @@ record CatalogsAsKeys(RangefenceClient client, List<Long> serverPids) implements
       List<ListCursor> cursors =
           level.stream().map(member -> under("{p" + member + "}/in")).toList();
       List<String> above = new ArrayList<>();
-      toTheirEnds(view, view.listAll(cursors), page -> above.addAll(page.names()));
+      view.listAll(cursors).forEach(groups -> above.addAll(groups.names()));
       above.removeIf(group -> !seen.add(group));
       level = above;
     }
@@ -150,7 +149,6 @@ record CatalogsAsKeys(RangefenceClient client, List<Long> serverPids) implements
         List<Listing> pages = view.listAll(level);
         List<ListCursor> below = new ArrayList<>();
         for (int i = 0; i < pages.size(); i++) {
-          pages.get(i).next().ifPresent(below::add);
           String tag = level.get(i).prefix().asKey().toUtf8().split("/", 2)[0];
           for (String id : idsIn(level.get(i), pages.get(i))) {
             if (Integer.parseInt(id) >= Realm.TABLE_IDS) {
@@ -170,13 +168,6 @@ record CatalogsAsKeys(RangefenceClient client, List<Long> serverPids) implements
     return cursor.bringsValues()
         ? page.values().stream().map(id -> id.value().toUtf8()).toList()
         : page.names();
-  }
-
-  private static void toTheirEnds(Snapshot view, List<Listing> firstPages, Consumer<Listing> each) {
-    for (Listing first : firstPages) {
-      each.accept(first);
-      first.next().ifPresent(next -> toTheirEnds(view, List.of(view.list(next)), each));
-    }
   }
 
   private static ListCursor under(String folder) {

@@ -28,7 +28,7 @@ public final class RecordedSnapshot {
 
   /** Lists a page. The candidates are all keys under the prefix that anybody may write. */
   public CompletableFuture<Listing> list(ListCursor cursor, List<Key> candidates) {
-    return view.listAsync(cursor)
+    return view.listPageAsync(cursor)
         .thenApply(page -> {
           read.listed(cursor, page, candidates);
           return page;

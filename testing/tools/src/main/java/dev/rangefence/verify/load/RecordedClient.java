@@ -69,7 +69,7 @@ public record RecordedClient(String name, RangefenceClient client, Recorder reco
    * @param candidates each key under the prefix that anybody may write
    */
   public CompletableFuture<Listing> list(ListCursor cursor, List<Key> candidates) {
-    return recorder.list(name, cursor, candidates, () -> client.listAsync(cursor));
+    return recorder.list(name, cursor, candidates, () -> client.listPageAsync(cursor));
   }
 
   public RecordedBatch newBatch() {
