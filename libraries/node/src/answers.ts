@@ -9,20 +9,20 @@ export interface Entry {
   readonly value: Buffer | null;
   readonly version: Version;
 
-  /** Whether the key has a value. The key of a fronted table is found only if it has rows. */
+  /** Whether the key has a value. Test this, since the entry itself is always true. */
   readonly found: boolean;
 }
 
-const NO_ROWS = Buffer.from("[]");
-
-function isFronted(version: Version): boolean {
-  return BigInt(version) >> 59n === 0b1110n;
+/** A gateway of 0.4.1 still gives a fronted key with no rows the value []. */
+function hasNoRows(value: Buffer | null, version: Version): boolean {
+  return value?.length === 2 && BigInt(version) >> 59n === 0b1110n;
 }
 
 /** @internal `found` is not enumerable, so an entry equals a plain `{ value, version }`. */
-export function entryOf(value: Buffer | null, digits: Buffer): Entry {
+export function entryOf(given: Buffer | null, digits: Buffer): Entry {
   const version = digits.toString();
-  const found = value !== null && !(value.equals(NO_ROWS) && isFronted(version));
+  const value = hasNoRows(given, version) ? null : given;
+  const found = value !== null;
   return Object.defineProperty({ value, version, found }, "found", { enumerable: false });
 }
 

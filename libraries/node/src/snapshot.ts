@@ -111,13 +111,22 @@ class Snapshot extends Reader {
   }
 }
 
+/** An iterator is true whatever it would yield, and would read after the view has ended. */
+function finished<T>(result: T): T {
+  const lazy = Object(result);
+  if (typeof lazy.next === "function" && (Symbol.iterator in lazy || Symbol.asyncIterator in lazy)) {
+    throw new TypeError("a snapshot's function must return a finished result, not an iterator");
+  }
+  return result;
+}
+
 /** A later run begins with all that the run before it asked for, as of one newer instant. */
 export async function readInSteps<T>(send: Send, reader: (view: Reader) => Promise<T>): Promise<T> {
   let view = new Snapshot(send, "0", new Map());
   for (;;) {
     const standing = await view.run(reader);
     if (standing) {
-      return standing.result;
+      return finished(standing.result);
     }
     view = new Snapshot(send, view.token, view.known);
   }

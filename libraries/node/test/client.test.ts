@@ -360,7 +360,23 @@ test("a fronted key is found only if it has rows, and a stored [] is a value", a
     });
     const entry = await new Client(gateway).get("key");
     equal(entry.found, found);
-    deepEqual(entry, { value, version });
+    deepEqual(entry, { value: found ? value : null, version });
+  }
+});
+
+test("a snapshot refuses a result that is true before it is computed", async () => {
+  const client = new Client(createClient());
+  function* denies(): Generator<boolean> {
+    yield false;
+  }
+  async function* deniesLater(): AsyncGenerator<boolean> {
+    yield false;
+  }
+  for (const check of [denies, deniesLater, () => [].values()]) {
+    await rejects(
+      client.snapshot(async () => check()),
+      /finished result/,
+    );
   }
 });
 

@@ -2,6 +2,7 @@
 
 import gc
 import os
+import queue
 import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -158,10 +159,26 @@ def test_threads_share_as_many_connections_as_the_pool_allows(tag: str) -> None:
     assert len(dialled) == 2
 
 
+def test_a_call_waits_on_the_queue_that_gevent_has_put_in_since_the_import(
+    monkeypatch: pytest.MonkeyPatch, tag: str
+) -> None:
+    asked = []
+
+    class Cooperative(queue.SimpleQueue):
+        def get_nowait(self) -> object:
+            asked.append(self)
+            return super().get_nowait()
+
+    client = Client(redis.Redis.from_url(URL))
+    monkeypatch.setattr(queue, "SimpleQueue", Cooperative)
+    client.get(tag)
+    assert asked
+
+
 @pytest.mark.usefixtures("witness")
 def test_a_refused_watch_stops_no_read(connect: Callable[..., redis.Redis], tag: str) -> None:
     plain = connect()
-    with pytest.raises(redis.ResponseError, match="REFUSED"), plain.pipeline() as pipeline:
+    with pytest.raises(redis.ResponseError, match="RF.BATCH"), plain.pipeline() as pipeline:
         pipeline.watch(tag)
     assert_own_replies(Client(plain), tag)
     assert plain.execute_command("RF.READ", "GET", tag + "alice")[0][0] == b"allow"

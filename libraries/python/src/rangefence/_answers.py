@@ -26,18 +26,19 @@ def to_text(key: bytes) -> str:
 
 @dataclass(slots=True)
 class Entry:
-    """A key's value, or None, and its version. It is true if the key has a value.
-
-    The key of a fronted table is true only if it has rows.
-    """
+    """A key's value, or None, and its version. It is true if the key has a value."""
 
     value: bytes | None
     version: Version
 
     def __bool__(self) -> bool:
-        if self.value == b"[]":
-            return int(self.version) not in _FRONTED_VERSIONS
         return self.value is not None
+
+
+def entry_of(value: bytes | None, version: bytes) -> Entry:
+    """A gateway of 0.4.1 still gives a fronted key with no rows the value []."""
+    no_rows = value == b"[]" and int(version) in _FRONTED_VERSIONS
+    return Entry(None if no_rows else value, Version(version.decode()))
 
 
 class Listing:
@@ -77,7 +78,7 @@ class Listing:
         if self._versions is None or self._values is None:
             raise ValueError("this listing has only keys: read it with values=True")
         return {
-            to_text(key): Entry(value, Version(version.decode()))
+            to_text(key): entry_of(value, version)
             for key, value, version in zip(self._keys, self._values, self._versions, strict=True)
         }
 

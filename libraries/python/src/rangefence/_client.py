@@ -30,7 +30,8 @@ class Client(Reader):
         """Runs a function whose reads are all as of one instant during this call.
 
         The function runs again if something that it has read changes meanwhile, so it must have
-        no other effect. No step begins after `timeout` seconds.
+        no other effect. No step begins after `timeout` seconds. A result that has yet to be
+        computed, such as a coroutine or a generator, raises TypeError.
         """
         return read_in_steps(self._read, reader, timeout)
 

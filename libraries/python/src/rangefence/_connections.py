@@ -6,8 +6,8 @@ other way round, and takes back connections with a reply outstanding. Only its s
 """
 
 import os
+import queue
 from contextlib import suppress
-from queue import Empty, SimpleQueue
 from typing import Any
 from weakref import WeakSet
 
@@ -30,12 +30,13 @@ class Connections:
     def __init__(self, settings: ConnectionPool) -> None:
         self.pid = os.getpid()
         self.idle: list[Connection] = []
-        self.free_turns: SimpleQueue[Turn] = SimpleQueue()
+        # Looked up only now: gevent may replace the class after this module has been imported.
+        self.free_turns: queue.SimpleQueue[Turn] = queue.SimpleQueue()
         self._turns: WeakSet[Turn] = WeakSet()
         self._settings = settings
 
     def await_turn(self) -> Turn:
-        with suppress(Empty):
+        with suppress(queue.Empty):
             return self.free_turns.get_nowait()
         turn = Turn()
         if len(self._turns) < self._settings.max_connections:
@@ -43,7 +44,7 @@ class Connections:
             return turn
         try:  # Only a BlockingConnectionPool waits.
             return self.free_turns.get(timeout=getattr(self._settings, "timeout", 0))
-        except Empty:
+        except queue.Empty:
             raise MaxConnectionsError("all of max_connections are in use") from None
 
     def take(self) -> Connection:

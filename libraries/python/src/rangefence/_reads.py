@@ -4,11 +4,11 @@ import builtins
 import threading
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from itertools import chain
 from typing import Any, TypeVar
 
-from rangefence._answers import Entry, Key, Listing, to_bytes
+from rangefence._answers import Entry, Key, Listing, entry_of, to_bytes
 from rangefence._errors import ReadError
 
 T = TypeVar("T")
@@ -49,7 +49,7 @@ class Reader(ABC):
         lists = _clauses(b"VALUES" if values else b"LIST", prefixes)
         found = self._answer(dict.fromkeys(gets + lists))
         return (
-            [Entry(value, version.decode()) for value, version in map(found.__getitem__, gets)],
+            [entry_of(*found[clause]) for clause in gets],
             [Listing(clause[1], found[clause]) for clause in lists],
         )
 
@@ -97,6 +97,18 @@ class Snapshot(Reader):
             return not self._changed
 
 
+def _finished(result: T) -> T:
+    """These are all true, whatever they would come to, and would read after the view has ended."""
+    if not isinstance(result, (Awaitable, Iterator, AsyncIterator)):
+        return result
+    if isinstance(result, Coroutine):
+        result.close()  # Or Python would also warn that it was never awaited.
+    raise TypeError(
+        f"a snapshot's function must return a finished result, not a {type(result).__name__}:"
+        " use a plain def with no yield, and put an iterator into list() or any()"
+    )
+
+
 def read_in_steps(send: Send, reader: Callable[[Snapshot], T], timeout: float) -> T:
     """A later run begins with all that the run before it asked for, as of one newer instant."""
     view = Snapshot(send, time.monotonic() + timeout, b"0", {})
@@ -108,5 +120,5 @@ def read_in_steps(send: Send, reader: Callable[[Snapshot], T], timeout: float) -
                 raise
         else:
             if view._end():
-                return result
+                return _finished(result)
         view = Snapshot(send, view._deadline, *view._seen)
