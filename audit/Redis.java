@@ -1,8 +1,10 @@
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
@@ -63,26 +65,48 @@ record Redis(int port, Access access, Queue<Wire> idle) implements Door {
     } else if (changes.guard() == null) {
       return outcome(call(command("MSET", pairs)));
     }
-    List<List<String>> commands = new ArrayList<>(List.of(command("MSET", pairs)));
-    if (!doomed.isEmpty()) {
-      commands.add(command("DEL", doomed));
-    }
-    return talk(wire -> watchAndTransact(wire, changes, commands));
+    return checkAndWrite(changes);
   }
 
-  private static Outcome watchAndTransact(Wire wire, Changes changes, List<List<String>> commands)
-      throws IOException {
-    List<String> watched = new ArrayList<>(ask(wire, List.of("WATCH", changes.guard())));
-    watched.addAll(ask(wire, List.of("RF.GET", changes.guard())));
-    if (changes.emptyPrefix() != null) {
-      watched.addAll(ask(wire, List.of("RF.WATCH", changes.emptyPrefix())));
+  /**
+   * RF.BATCH names the version of each key that it writes. Only the guard's and the prefix decide,
+   * so the other versions are read here, and again if they have changed.
+   */
+  private Outcome checkAndWrite(Changes changes) throws IOException {
+    Set<String> keys = new LinkedHashSet<>(List.of(changes.guard()));
+    keys.addAll(changes.writes().keySet());
+    while (true) {
+      List<String> batch = new ArrayList<>(List.of("RF.BATCH"));
+      for (String key : keys) {
+        boolean guards = key.equals(changes.guard());
+        String version = changes.basis().version();
+        if (!guards || changes.basis().equals(ABSENT)) {
+          List<String> now = call(List.of("RF.GET", key, "EXACT"));
+          if (now.size() == 1) {
+            return new Outcome("refused", NONE);
+          } else if (guards && !now.getFirst().equals("_")) {
+            return new Outcome("conflict", NONE);
+          }
+          version = now.get(1);
+        }
+        String name = changes.writes().get(key);
+        batch.addAll(
+            name == null
+                ? List.of("IF", key, version)
+                : name.equals(NONE)
+                    ? List.of("CAD", key, version)
+                    : List.of("CAS", key, version, Door.valueOf(name)));
+      }
+      if (changes.emptyPrefix() != null) {
+        batch.addAll(List.of("IFEMPTY", changes.emptyPrefix()));
+      }
+      List<String> reply = call(batch);
+      boolean guardFailed =
+          !changes.basis().equals(ABSENT) && reply.getFirst().contains("in clause 1.");
+      if (guardFailed || !reply.getFirst().matches("-CONFLICT -?\\d.*")) {
+        return outcome(reply);
+      }
     }
-    boolean failed = watched.stream().anyMatch(word -> word.startsWith("-"));
-    if (failed || watched.size() > 3 || !watched.get(2).equals(changes.basis().version())) {
-      ask(wire, List.of("UNWATCH"));
-      return new Outcome(failed ? "refused" : "conflict", NONE);
-    }
-    return outcome(transact(wire, commands));
   }
 
   /** Returns the reply to EXEC. */

@@ -78,7 +78,7 @@ public record ClusterSpec(
     return with(role, new RoleSpec(old.count(), settings, old.jvmOptions(), old.commandPrefix()));
   }
 
-  /** Who may send the gateways SET, DEL, MULTI and WATCH: none, users' names, or *. */
+  /** Who may send the gateways SET, DEL and MSET: none, users' names, or *. */
   public ClusterSpec withPlainWrites(String users) {
     return withSetting(Role.GATEWAY, PlainWriters.SETTING, users);
   }

@@ -65,7 +65,7 @@ final class UpCommand extends TargetedCommand {
       names = "--" + PlainWriters.SETTING,
       paramLabel = "USERS",
       description =
-          "Who may send the gateways SET, DEL, MULTI and WATCH: none, users' names, or * (default:"
+          "Who may send the gateways SET, DEL and MSET: none, users' names, or * (default:"
               + " RANGEFENCE_PLAIN_WRITES, or as before, or none). A change restarts the gateways.")
   private String plainWrites = System.getenv().getOrDefault("RANGEFENCE_PLAIN_WRITES", "");
 
@@ -210,7 +210,7 @@ final class UpCommand extends TargetedCommand {
     if (!cluster.nodes(Role.GATEWAY).isEmpty()
         && cluster.spec().plainWrites().equals(PlainWriters.NONE)) {
       System.out.println(
-          "Redis clients write with RF.CAS, RF.CAD and RF.BATCH. SET, DEL, MULTI and WATCH can be"
+          "Redis clients write with RF.CAS, RF.CAD and RF.BATCH. SET, DEL and MSET can be"
               + " applied late or twice,\n"
               + "so they are off. To turn them on, repeat this command with --plain-writes '*'");
     }

@@ -40,6 +40,7 @@ record RedisWire(Address address) implements Wire {
             "RF.BATCH CAS {fuzz}a 117440513 value IF {fuzz}b -117440513 IFEMPTY {fuzz}c/",
             "RF.BATCH IFLIST {fuzz}c/ " + "0".repeat(88),
             "RF.LIST {fuzz}c/ EXACT",
+            "RF.PAGE {fuzz}c/ AFTER {fuzz}c/a COUNT 5",
             "SELECT 0",
             "INFO server",
             "MULTI",

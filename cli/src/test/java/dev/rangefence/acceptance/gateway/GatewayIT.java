@@ -98,7 +98,7 @@ class GatewayIT {
   }
 
   @Test
-  void jedisStoresBinaryDataAndItsTransactionsAcrossTagsChangeNothing() {
+  void jedisStoresBinaryDataAndItsTransactionsThatWriteChangeNothing() {
     byte[] key = {0, '\r', '\n', -1};
     byte[] value = new byte[200_000];
     new Random(1).nextBytes(value);

@@ -67,7 +67,6 @@ class GatewayTlsIT {
               () -> limited.get("key"),
               () -> limited.mget("{s}a1", "key"),
               () -> limited.exists("{s}a1", "key"),
-              () -> limited.watch("{s}a1", "{s}b"),
               () -> limited.del("{s}a1", "{s}b"),
               () -> limited.mset(new TreeMap<>(Map.of("{s}a1", "v", "{s}b", "v"))))
           .forEach(call -> assertThatThrownBy(call).hasMessageStartingWith("NOPERM"));

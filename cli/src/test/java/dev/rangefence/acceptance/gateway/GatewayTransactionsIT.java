@@ -2,6 +2,7 @@ package dev.rangefence.acceptance.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.acceptance.Cli;
 import dev.rangefence.cluster.ClusterSpec;
@@ -18,9 +19,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Transaction;
 import redis.clients.jedis.exceptions.JedisDataException;
 
-/** MULTI, WATCH and listings, as Jedis sends them to a real cluster. */
+/** MULTI, batches and listings, as Jedis sends them to a real cluster. */
 class GatewayTransactionsIT {
   @AutoClose
   private static final LocalCluster CLUSTER =
@@ -32,53 +34,31 @@ class GatewayTransactionsIT {
   @AutoClose private final Jedis other = connect();
 
   @Test
-  void eachCommandOfATransactionSeesThoseBeforeIt() {
+  void aTransactionReadsAndOneThatWritesChangesNothing() {
     redis.mset("{t}a", "old", "{t}b", "old");
 
-    assertThat(
-            exec(
-                redis,
-                "GET {t}a",
-                "SET {t}a new",
-                "GET {t}a",
-                "SET {t}a no NX",
-                "DEL {t}b {t}c",
-                "EXISTS {t}a {t}b",
-                "MSETNX {t}b x {t}c x",
-                "PING"))
-        .isEqualTo("[old, OK, new, null, 1, 1, 1, PONG]");
-    assertThat(redis.mget("{t}a", "{t}b", "{t}c")).containsExactly("new", "x", "x");
-    String grant =
-        "RF.CAS {t}d " + call(redis, "RF.GET {t}d EXACT").replaceAll("[^-\\d]", "") + " v";
-    assertThat(exec(redis, grant, "RF.GET {t}d")).matches("\\[(\\d+), \\[v, \\1]]");
-    assertThat(exec(redis, "SET {t}a lost", grant)).startsWith("CONFLICT");
-    assertThat(redis.get("{t}a")).isEqualTo("new");
+    assertThat(exec(redis, "GET {t}a", "EXISTS {t}a {t}c", "PING")).isEqualTo("[old, 1, PONG]");
+    assertThat(call(redis, "WATCH {t}a")).contains("RF.BATCH");
+    try (Transaction queued = redis.multi()) {
+      queued.set("{t}a", "new");
+      queued.del("{t}b");
+      assertThatThrownBy(queued::exec).hasMessageStartingWith("EXECABORT");
+    }
+    assertThat(redis.mget("{t}a", "{t}b")).containsExactly("old", "old");
   }
 
   @Test
-  void aChangeToAWatchedKeyStopsATransactionThatReadsOrWrites() {
-    for (String command : List.of("SET {w}b 1", "GET elsewhere")) {
-      call(redis, "WATCH {w}a");
-      other.set("{w}a", "changed");
-      assertThat(exec(redis, command)).isEqualTo("null");
-    }
-    assertThat(redis.exists("{w}b")).isFalse();
-    call(redis, "WATCH {w}a");
-    assertThat(exec(redis, "SET {w}b 1")).isEqualTo("[OK]");
-  }
+  void aCheckedKeyThatIsCreatedAndDeletedAgainStopsABatch() {
+    String write = " CAS {c}b " + exactAbsence("{c}b") + " 1";
+    String check = "RF.BATCH IF {c}a " + exactAbsence("{c}a");
+    other.set("{c}a", "granted");
+    other.del("{c}a");
+    assertThat(call(redis, check + write)).startsWith("CONFLICT").contains("clause 1");
 
-  @Test
-  void soDoesAKeyThatIsCreatedAndDeletedAgain() {
-    for (String command : List.of("SET {c}b 1", "GET elsewhere")) {
-      call(redis, "WATCH {c}a");
-      other.set("{c}a", "granted");
-      other.del("{c}a");
-      assertThat(exec(redis, command)).isEqualTo("null");
-    }
-    call(redis, "WATCH {c}a");
+    check = "RF.BATCH IF {c}a " + exactAbsence("{c}a");
     other.set("{c}beside", "v");
     other.del("{c}beside");
-    assertThat(exec(redis, "SET {c}a 1")).isEqualTo("[OK]");
+    assertThat(call(redis, check + write)).matches("\\d+");
   }
 
   @Test
@@ -88,9 +68,9 @@ class GatewayTransactionsIT {
     other.del("{g}acl");
 
     assertThat(call(redis, "RF.CAS {g}acl " + late + " editor")).startsWith("CONFLICT -");
-    assertThat(exec(redis, "RF.CAS {g}acl " + late + " editor")).startsWith("CONFLICT -");
+    assertThat(call(redis, "RF.BATCH CAS {g}acl " + late + " editor")).startsWith("CONFLICT -");
     assertThat(redis.exists("{g}acl")).isFalse();
-    assertThat(exec(redis, "RF.CAS {g}acl " + exactAbsence("{g}acl") + " v")).matches("\\[\\d+]");
+    assertThat(call(redis, "RF.BATCH CAS {g}acl " + exactAbsence("{g}acl") + " v")).matches("\\d+");
     assertThat(call(redis, "RF.CAS {g}new " + exactAbsence("{g}new") + " v")).matches("\\d+");
   }
 
@@ -101,20 +81,28 @@ class GatewayTransactionsIT {
   }
 
   @Test
-  void aListingComesInPagesAndCanBeWatched() {
+  void aListingComesWholeOrInPagesAndCanBeChecked() {
     redis.mset("{s}/t/b", "", "{s}/t/a", "", "{s}/t/c", "", "{s}/u", "");
 
-    assertThat(call(redis, "RF.LIST {s}/t/ COUNT 2")).isEqualTo("[{s}/t/b, [{s}/t/a, {s}/t/b]]");
+    assertThat(call(redis, "RF.PAGE {s}/t/ COUNT 2")).isEqualTo("[{s}/t/b, [{s}/t/a, {s}/t/b]]");
     assertThat(call(redis, "RF.LIST {s}/t/ AFTER {s}/t/b")).isEqualTo("[null, [{s}/t/c]]");
     assertThat(exec(redis, "RF.LIST {s}/u", "EXISTS elsewhere")).isEqualTo("[[null, [{s}/u]], 0]");
     assertThat(call(redis, "RF.LIST untagged")).startsWith("ERR");
-    assertThat(call(redis, "RF.LIST {s} COUNT 0")).startsWith("ERR");
+    assertThat(call(redis, "RF.PAGE {s} COUNT 0")).startsWith("ERR");
 
-    assertThat(call(redis, "RF.WATCH {s}/v/")).isEqualTo("[]");
+    for (int i = 0; i < 1001; i++) {
+      other.set("{s}/v/" + i, "");
+    }
+    assertThat(call(redis, "RF.LIST {s}/v/")).startsWith("[null, ").contains("{s}/v/999]");
+    String unchanged = "RF.BATCH IFLIST {s}/v/ " + lastWordOf(redis, "RF.LIST {s}/v/ EXACT");
+    assertThat(call(redis, unchanged)).isEqualTo("OK");
     other.set("{s}/v/new", "");
-    assertThat(exec(redis, "DEL {s}/u")).isEqualTo("null");
-    assertThat(call(redis, "RF.WATCH {s}/v/")).isEqualTo("[{s}/v/new]");
-    assertThat(exec(redis, "DEL {s}/u")).isEqualTo("[1]");
+    assertThat(call(redis, unchanged)).startsWith("CONFLICT prefix");
+  }
+
+  private static String lastWordOf(Jedis link, String command) {
+    String reply = call(link, command);
+    return reply.substring(reply.lastIndexOf(' ') + 1, reply.length() - 1);
   }
 
   @Test
@@ -130,16 +118,22 @@ class GatewayTransactionsIT {
     redis.mset("{bank}a", "1000", "{bank}b", "0");
     Consumer<Jedis> transfer =
         link -> {
-          String result = "null";
-          while (result.equals("null") || result.startsWith("REFUSED")) {
-            call(link, "WATCH {bank}a {bank}b");
-            List<Integer> now =
-                link.mget("{bank}a", "{bank}b").stream().map(Integer::valueOf).toList();
-            assertThat(now.get(0) + now.get(1)).isEqualTo(1000);
+          String result = "CONFLICT";
+          while (result.startsWith("CONFLICT") || result.startsWith("REFUSED")) {
+            String[] now =
+                exec(link, "RF.GET {bank}a", "RF.GET {bank}b")
+                    .replaceAll("[^\\d,]", "")
+                    .split(",", -1);
+            int a = Integer.parseInt(now[0]);
+            int b = Integer.parseInt(now[2]);
+            assertThat(a + b).isEqualTo(1000);
             result =
-                exec(link, "SET {bank}a " + (now.get(0) - 1), "SET {bank}b " + (now.get(1) + 1));
+                call(
+                    link,
+                    "RF.BATCH CAS {bank}a %s %d CAS {bank}b %s %d"
+                        .formatted(now[1], a - 1, now[3], b + 1));
           }
-          assertThat(result).isEqualTo("[OK, OK]");
+          assertThat(result).matches("\\d+");
         };
     Callable<Void> teller =
         () -> {

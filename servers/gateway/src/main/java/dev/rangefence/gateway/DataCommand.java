@@ -15,13 +15,25 @@ sealed interface DataCommand {
   /** The keys that it names, or the prefix that it lists. */
   List<Key> keys();
 
+  /** A command that changes nothing, so that a transaction may queue it. */
+  sealed interface Query extends DataCommand {
+    /** The most keys that it names, or that a page of its listing has. */
+    default int maxKeys() {
+      return this instanceof ListKeys list ? list.cursor().limit() : keys().size();
+    }
+  }
+
   /**
    * @param showsValues false if the reply needs only the versions
    */
   record Read(List<Key> keys, boolean showsValues, Function<Answers, Resp> reply)
-      implements DataCommand {}
+      implements Query {}
 
-  record ListKeys(ListCursor cursor, Function<Listing, Resp> reply) implements DataCommand {
+  /**
+   * @param whole false if it asks for one page
+   */
+  record ListKeys(ListCursor cursor, boolean whole, Function<Listing, Resp> reply)
+      implements Query {
     @Override
     public List<Key> keys() {
       return List.of(cursor.prefix().asKey());
@@ -47,11 +59,6 @@ sealed interface DataCommand {
       return changes.stream().map(Change::key).toList();
     }
 
-    /** Whether neither its effect nor its reply depends on what its keys held before. */
-    boolean isBlind() {
-      return condition instanceof Condition.Always && changes.getFirst().value() != null;
-    }
-
     /** Whether its reply says how many keys had a value, which only a batch's outcome tells. */
     boolean countsRemovals() {
       return condition instanceof Condition.Always && changes.getFirst().value() == null;
@@ -59,7 +66,7 @@ sealed interface DataCommand {
   }
 
   /** A command that touches no key, and whose reply is known already. */
-  record Answered(Resp reply) implements DataCommand {
+  record Answered(Resp reply) implements Query {
     @Override
     public List<Key> keys() {
       return List.of();
@@ -73,22 +80,11 @@ sealed interface DataCommand {
     }
   }
 
-  /** The keys that the writes among them name, in order. */
-  static List<Key> writtenKeys(List<DataCommand> commands) {
-    return commands.stream()
-        .filter(Write.class::isInstance)
-        .flatMap(write -> write.keys().stream())
-        .toList();
-  }
-
-  /** The most keys that it names or lists, counting repeats. */
-  default int maxKeys() {
-    return switch (this) {
-      case Read read -> read.keys().size();
-      case ListKeys list -> list.cursor().limit();
-      case Write write -> write.changes().size();
-      case Answered _ -> 0;
-    };
+  static void requireOneTag(List<Key> keys) {
+    if (keys.stream().map(Key::position).distinct().count() > 1) {
+      throw new BadCommand(
+          "CROSSSLOT keys that are written together must share one {tag}; nothing has changed");
+    }
   }
 
   /** The reply to a write that was applied. */

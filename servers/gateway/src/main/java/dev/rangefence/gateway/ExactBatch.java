@@ -6,7 +6,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Right;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +50,7 @@ final class ExactBatch {
   }
 
   private final Batch batch = new Batch();
-  private final List<Key> written = new ArrayList<>();
+  private boolean writes;
 
   /** The number of the clause that names each key, and each prefix, from 1. */
   private final Map<Key, Integer> keys = new HashMap<>();
@@ -68,7 +67,7 @@ final class ExactBatch {
       }
       Key key = command.key(at + 1);
       from.require(Right.WRITE, key);
-      Draft.requireOneTag(List.of(command.key(2), key));
+      DataCommand.requireOneTag(List.of(command.key(2), key));
       Map<Key, Integer> named =
           clause == Clause.IFEMPTY || clause == Clause.IFLIST ? prefixes : keys;
       if (named.putIfAbsent(key, keys.size() + prefixes.size() + 1) != null) {
@@ -80,15 +79,8 @@ final class ExactBatch {
   }
 
   static CompletableFuture<Resp> run(Conversation from, Command command, Duration timeout) {
-    if (from.transaction().isOpen()) {
-      throw new BadCommand("ERR RF.BATCH inside MULTI is not allowed");
-    }
     ExactBatch parsed = new ExactBatch(from, command);
-    return LoneCommands.afterTransactions(
-        from.shard(),
-        parsed.written,
-        timeout,
-        left -> from.shard().client().write(parsed.batch, left).thenApply(parsed::reply));
+    return from.shard().client().write(parsed.batch, timeout).thenApply(parsed::reply);
   }
 
   private void add(Clause clause, Command command, int first) {
@@ -109,14 +101,14 @@ final class ExactBatch {
     }
     if (clause == Clause.CAS || clause == Clause.CAD) {
       DataCommand.requireWritable(key);
-      written.add(key);
+      writes = true;
     }
   }
 
   private Resp reply(BatchOutcome outcome) {
     return switch (outcome) {
       case BatchOutcome.Committed done ->
-          written.isEmpty() ? Resp.Status.OK : DataCommands.versionOf(done.version());
+          writes ? DataCommands.versionOf(done.version()) : Resp.Status.OK;
       case BatchOutcome.Conflict conflict -> conflict(conflict.key(), conflict.current());
       case BatchOutcome.Refused refused -> Failures.refused(refused.detail());
       case BatchOutcome.Unknown unknown -> Failures.unknown(unknown.detail());

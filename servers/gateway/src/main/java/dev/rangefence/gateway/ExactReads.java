@@ -58,8 +58,8 @@ final class ExactReads {
       List<ReadClause> clauses,
       Duration timeout,
       BiFunction<List<Finding>, ReadRoom, Resp> reply) {
-    if (from.transaction().isOpen() || from.transaction().isWatching()) {
-      throw new BadCommand("ERR RF.READ and RF.STEP are not allowed after WATCH or inside MULTI");
+    if (from.transaction().isOpen()) {
+      throw new BadCommand("ERR RF.READ and RF.STEP are not allowed inside MULTI");
     }
     clauses.forEach(clause -> from.require(Right.READ, clause.name()));
     ReadRoom room = new ReadRoom(from.memory());

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.rangefence.client.LentValue;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Causes;
 import io.netty.channel.Channel;
@@ -21,8 +20,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,25 +71,6 @@ final class KeyReads {
       reading.finish(Failures.unavailable(NO_ROOM));
     }
     return reading.reply;
-  }
-
-  /** Reads keys as of one instant, and keeps no value. The future fails with the reason. */
-  CompletableFuture<Void> versions(
-      List<Key> keys, long deadlineNanos, BiConsumer<Key, Version> onEach) {
-    Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - context.clock().nanos()));
-    Function<Answers, Resp> tell =
-        answers -> {
-          for (int i = 0; i < keys.size(); i++) {
-            onEach.accept(keys.get(i), answers.version(i));
-          }
-          return Resp.Status.OK;
-        };
-    return start(new DataCommand.Read(keys, false, tell), timeout)
-        .thenAccept(reply -> {
-          if (reply instanceof Resp.Problem(String text)) {
-            throw new BadCommand(text.substring(text.indexOf(' ') + 1));
-          }
-        });
   }
 
   /** Starts the reads that wait for memory, as far as there is some now. */

@@ -5,9 +5,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The users who may send Redis's own writes and transactions. A {@code SET} that is late or resent
- * has the same bytes as a new one, and a {@code MULTI} that has lost its {@code WATCH} has those of
- * one that never watched. So a gateway can only run them all, as Redis does, or refuse them all.
+ * The users who may send Redis's own writes. A {@code SET} that is late or resent has the same
+ * bytes as a new one. So a gateway can only run them all, as Redis does, or refuse them all.
  *
  * @param users empty if {@code everyone} may
  */

@@ -1,6 +1,7 @@
 package dev.rangefence.gateway;
 
 import dev.rangefence.client.Listing;
+import java.util.function.Supplier;
 
 /** What one read holds of its connection's memory. It takes room before it unpacks anything. */
 final class ReadRoom {
@@ -20,6 +21,16 @@ final class ReadRoom {
   /** What the page's keys take once each is whole, with its prefix. */
   static long unpackedBytes(Listing page) {
     return page.keyBytes() + (long) KEY_OVERHEAD_BYTES * page.size();
+  }
+
+  /** Makes a reply while it holds this much, or else the error that there is no room. */
+  static Resp holding(MemoryPool.Account memory, long bytes, Supplier<Resp> reply) {
+    ReadRoom room = new ReadRoom(memory);
+    try {
+      return room.tryTake(bytes) ? reply.get() : Failures.unavailable(NONE_LEFT);
+    } finally {
+      room.release();
+    }
   }
 
   boolean tryTake(long bytes) {

@@ -76,69 +76,43 @@ class CommandsTest {
         "SELECT 1",
         "MULTI",
         "WATCH k",
+        "RF.WATCH {t}",
+        "SET k v",
+        "SETNX k v",
+        "MSET k v",
+        "DEL k",
+        "RF.CAS k 5 v",
+        "RF.CAD k 5",
+        "RF.BATCH CAS k 5 v",
         "EVAL x 0",
         "DISCARD x"
       })
   void anErrorInATransactionDiscardsAllOfIt(String wrong) {
-    assertThat(rig.ask("MULTI", "SET k v", wrong, "SELECT 0", "SET k w", "EXEC", "SET other v"))
+    assertThat(rig.ask("MULTI", "GET k", wrong, "SELECT 0", "PING", "EXEC", "SET other v"))
         .matches("\\+OK\\|\\+QUEUED\\|-ERR[^|]+\\|(\\+QUEUED\\|){2}-EXECABORT[^|]+\\|\\+OK\\|");
-    assertThat(rig.client.table).containsOnlyKeys(Key.of("other"));
+    assertThat(rig.client.stamps).containsOnlyKeys(Key.of("other"));
     assertThat(rig.memory.usedBytes()).isZero();
   }
 
   @Test
-  void aWatchOrMultiThatFailedStillGuardsTheWritesAfterIt() {
+  void aMultiThatFailedStillHoldsBackTheWritesAfterIt() {
     assertThat(secured.ask("MULTI", "AUTH w", "SET k v", "EXEC"))
         .matches("-NOAUTH[^|]+\\|\\+OK\\|-ERR[^|]+\\|-EXECABORT.*");
-    assertThat(secured.ask("WATCH " + "k".repeat(5000), "MULTI", "SET k v", "EXEC"))
-        .startsWith("-ERR")
-        .contains("+QUEUED|-EXECABORT");
     assertThat(secured.client.table).isEmpty();
   }
 
   @Test
-  void noReadOvertakesAWatch() {
-    rig.client.holding = true;
-    rig.ask("WATCH k", "GET k");
-    assertThat(rig.client.held).hasSize(1);
-  }
+  void aListingHasAllItsKeysAndOnlyAPageHasACount() {
+    rig.ask("MSET {t}a v {t}b v {t}c v");
+    rig.client.keysPerPage = 2;
+    String all = "$-1|*3|$4|{t}a|$4|{t}b|$4|{t}c|";
 
-  @Test
-  void aWatchedKeyThatWasSeenToComeAndGoStopsTheTransaction() {
-    assertThat(rig.ask("WATCH k", "SET k v", "GET k", "DEL k", "MULTI", "SET k w", "EXEC"))
-        .endsWith("*-1|");
-    assertThat(rig.client.table).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "RF.WATCH {t}/;GET {t}/k",
-        "RF.WATCH {t}/;RF.LIST {t}",
-        "RF.WATCH {t}/;WATCH {t}/k",
-        "WATCH {t}/k;RF.LIST {t}",
-        "WATCH {t}/k;RF.WATCH {t}/k"
-      })
-  void aKeyThatCameAndWentStopsTheTransactionHoweverItWasWatchedAndSeen(String commands) {
-    String[] watchAndLook = commands.split(";", -1);
-    assertThat(
-            rig.ask(watchAndLook[0], "SET {t}/k v", watchAndLook[1], "DEL {t}/k", "MULTI", "EXEC"))
-        .endsWith("*-1|");
-  }
-
-  @Test
-  void readingWhatIsWatchedOrBesideItStopsNothing() {
-    rig.ask("SET {t}/k v", "RF.WATCH {t}/", "SET {t}beside v", "MGET {t}/k {t}/none {t}beside");
-    // Only a transaction that no watch has stopped gets as far as the check of its tags.
-    assertThat(rig.ask("RF.LIST {t}", "MULTI", "SET elsewhere v", "EXEC")).contains("-CROSSSLOT");
-  }
-
-  @Test
-  void aPrefixThatIsWatchedAgainTakesNoMoreMemory() {
-    rig.ask("SET {t}/k v", "RF.WATCH {t}/");
-    long once = rig.memory.usedBytes();
-    rig.ask("RF.WATCH {t}/");
-    assertThat(rig.memory.usedBytes()).isEqualTo(once);
+    assertThat(rig.ask("RF.LIST {t}")).isEqualTo("*2|" + all);
+    assertThat(rig.ask("RF.LIST {t} EXACT")).startsWith("*3|" + all);
+    assertThat(rig.ask("MULTI", "RF.LIST {t}", "RF.PAGE {t} COUNT 1", "EXEC"))
+        .endsWith("*2|*2|" + all + "*2|$4|{t}a|*1|$4|{t}a|");
+    assertThat(rig.ask("RF.PAGE {t}")).isEqualTo("*2|$4|{t}b|*2|$4|{t}a|$4|{t}b|");
+    assertThat(rig.ask("RF.LIST {t} COUNT 2")).matches("-ERR.*RF.PAGE.*");
   }
 
   @Test
@@ -157,21 +131,15 @@ class CommandsTest {
   @Test
   void writesAcrossTagsChangeNothing() {
     rig.ask("SET a 1");
-    for (String commands :
-        List.of(
-            "MSET a 2 b 2",
-            "MSETNX b 2 c 2",
-            "DEL a b",
-            "MULTI;SET a 2;GET b;EXEC",
-            "WATCH b;MULTI;SET a 2;EXEC")) {
-      assertThat(rig.ask(commands.split(";", -1))).matches(".*-CROSSSLOT[^|]+\\|");
+    for (String command : List.of("MSET a 2 b 2", "MSETNX b 2 c 2", "DEL a b")) {
+      assertThat(rig.ask(command)).matches("-CROSSSLOT[^|]+\\|");
     }
     assertThat(rig.ask("MGET a b c")).isEqualTo("*3|$1|1|$-1|$-1|");
   }
 
   @Test
   void aClosedConnectionGivesItsTransactionsMemoryBack() {
-    rig.ask("WATCH k", "MULTI", "SET k " + "v".repeat(100_000));
+    rig.ask("MULTI", "ECHO " + "v".repeat(100_000));
     assertThat(rig.memory.usedBytes()).isGreaterThan(100_000);
     rig.channel.close();
     rig.replies();
@@ -194,7 +162,7 @@ class CommandsTest {
     rig.ask("SET k v", "DISCARD");
     rig.client.holding = false;
 
-    assertThat(rig.finish(0, Duration.ZERO)).isEqualTo("+OK|+OK|+QUEUED|+OK|");
+    assertThat(rig.finish(0, Duration.ZERO)).matches("(\\+OK\\|){2}-ERR[^|]+\\|\\+OK\\|");
     assertThat(rig.client.table).containsOnlyKeys(Key.of("first"));
   }
 

@@ -77,19 +77,17 @@ class ExactBatchTest {
         "RF.CAD k 0",
         "RF.BATCH CAS k 0 v",
         "RF.BATCH CAD k 00",
-        "RF.BATCH IF k 0",
-        "MULTI;RF.CAS k 0 v;EXEC"
+        "RF.BATCH IF k 0"
       })
-  void theVersionZeroIsNoConditionForAnybody(String commands) {
-    assertThat(other.ask(commands.split(";", -1))).contains("-REFUSED the version 0");
+  void theVersionZeroIsNoConditionForAnybody(String command) {
+    assertThat(other.ask(command)).contains("-REFUSED the version 0");
     assertThat(other.client.stamps).isEmpty();
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"RF.CAS k 5 v", "RF.CAD k 5", "RF.BATCH CAS k 5 v", "MULTI;RF.CAS k 5 v;EXEC"})
-  void theVersionOfAConflictUndoesNoLaterDelete(String commands) {
-    String reply = other.ask(commands.split(";", -1));
+  @ValueSource(strings = {"RF.CAS k 5 v", "RF.CAD k 5", "RF.BATCH CAS k 5 v"})
+  void theVersionOfAConflictUndoesNoLaterDelete(String command) {
+    String reply = other.ask(command);
     String version = reply.substring(reply.indexOf("-CONFLICT")).split(" ", -1)[1];
     other.ask("SET k granted", "DEL k");
 

@@ -1,7 +1,6 @@
 package dev.rangefence.gateway;
 
 import static java.time.Duration.ZERO;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -13,7 +12,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -55,7 +53,7 @@ class HeapTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"RF.WATCH", "RF.LIST"})
+  @CsvSource({"RF.PAGE", "RF.LIST"})
   void aLonePageThatDoesNotFitIsRefusedBeforeItIsUnpacked(String verb) {
     fill(LONG_PREFIX, 1000, 0);
     String list = verb + " " + LONG_PREFIX;
@@ -63,7 +61,7 @@ class HeapTest {
     // It has 1 MiB for 4 MB of keys. The first refusal loads the classes.
     Rig small = new Rig(null, 1 << 20);
     small.client.table.putAll(rig.client.table);
-    assertThat(small.ask(list, "UNWATCH")).startsWith(refusal);
+    assertThat(small.ask(list)).startsWith(refusal);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long before = threads.getCurrentThreadAllocatedBytes();
 
@@ -107,29 +105,8 @@ class HeapTest {
   }
 
   @Test
-  void valuesCountWhileTheirTransactionLooksAtItsWatches() {
-    fill("large", 1, 2 << 20);
-    fill("watched", 1, 1);
-    rig.ask("WATCH watched0");
-    rig.client.holding = true;
-    rig.ask("MULTI", "GET large0", "EXEC");
-
-    rig.finish(0, ZERO);
-    assertThat(rig.memory.usedBytes()).isGreaterThan(2 << 20);
-
-    assertThat(rig.finish(0, ZERO)).startsWith("*1|$2097152|");
-    assertThat(rig.memory.usedBytes()).isZero();
-  }
-
-  @Test
   void anIdleConnectionKeepsNothingOfItsLargestTransactionOrPipeline() {
-    IntStream.range(10, 26).forEach(prefix -> fill("{t}" + prefix + "/", 500, 0));
-    String[] commands =
-        (IntStream.range(10, 26).mapToObj(it -> "RF.WATCH {t}" + it + "/;").collect(joining())
-                + "MULTI;"
-                + "GET k;".repeat(4000)
-                + "DISCARD")
-            .split(";", -1);
+    String[] commands = ("MULTI;" + "GET k;".repeat(4000) + "DISCARD").split(";", -1);
     List<Rig> idle = Stream.generate(() -> new Rig(rig)).limit(200).toList();
     pipeline(rig, commands);
     long before = liveBytes();

@@ -264,7 +264,7 @@ class MemoryTest {
     Rig halfSent = connect();
     halfSent.send("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1000000\r\n" + "v".repeat(999_999));
     Rig idle = connect();
-    assertThat(idle.ask("MULTI", "SET k " + "v".repeat(800_000))).isEqualTo("+OK|+QUEUED|");
+    assertThat(idle.ask("MULTI", "ECHO " + "v".repeat(800_000))).isEqualTo("+OK|+QUEUED|");
     Rig other = connect();
     other.client.table.put(Key.of("larger"), valueOf(3_000_000));
     assertThat(other.ask("GET larger")).isEmpty();
@@ -273,8 +273,7 @@ class MemoryTest {
     assertThat(other.replies()).startsWith("$3000000|");
     assertThat(halfSent.send("v\r\n")).startsWith("-REFUSED");
     assertThat(halfSent.ask("EXISTS k")).isEqualTo(":0|");
-    assertThat(idle.ask("SET j v", "EXEC", "EXISTS k j"))
-        .matches("\\+QUEUED\\|-EXECABORT.*\\|:0\\|");
+    assertThat(idle.ask("GET j", "EXEC", "EXISTS k")).matches("\\+QUEUED\\|-EXECABORT.*\\|:0\\|");
   }
 
   @Test

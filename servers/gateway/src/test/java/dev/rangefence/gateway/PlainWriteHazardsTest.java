@@ -10,8 +10,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What Redis libraries and networks do to plain writes, which name no version. */
 class PlainWriteHazardsTest {
   private static final String RESENT = "a plain write that is sent again is applied again";
-  private static final String UNWATCHED = "after a reconnect, an EXEC commits without its WATCH";
-  private static final String CUT = "after a reconnect, the rest of a MULTI runs outside it";
+  private static final String CUT =
+      "after a reconnect, the rest of a refused MULTI is plain writes";
 
   private static final String GRANT = "SET {t}acl editor";
   private static final String OTHER = "SET {t}other value";
@@ -51,8 +51,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(RESENT)
-  void norAResentTransaction() {
+  void aResentTransactionUndoesNoRevocation() {
     loseRepliesAndRevoke("MULTI", GRANT, "EXEC");
     sendSlowly(reconnected, "MULTI", GRANT, "EXEC");
 
@@ -94,7 +93,6 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(UNWATCHED)
   void aTransactionThatLostItsWatchUndoesNoRevocation() {
     loseRepliesAndRevoke(WATCH);
     reconnected.ask("MULTI", GRANT, "EXEC");
@@ -103,7 +101,6 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(UNWATCHED)
   void norDoesOneThatWatchesItsKeyAgain() {
     loseRepliesAndRevoke(WATCH);
     reconnected.ask(WATCH, "MULTI", GRANT, "EXEC");
@@ -112,7 +109,6 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(UNWATCHED)
   void norOneWhoseFailureWasLost() {
     old.ask(WATCH);
     revoke();
@@ -141,7 +137,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail("Spring reads only MULTI's reply, so its transaction over two tags fails unseen")
+  @ExpectedToFail("Spring reads only MULTI's reply, so its refused writes go unseen")
   void aTransactionThatChangesNothingSaysSoWhereSpringLooks() {
     boolean told = revoker.ask("MULTI").startsWith("-");
     revoker.ask("SET acl:alice none", "SET acl:bob none", "EXEC");

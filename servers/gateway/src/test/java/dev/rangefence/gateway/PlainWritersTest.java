@@ -30,10 +30,7 @@ class PlainWritersTest {
         "MSET k v",
         "MSETNX k v",
         "DEL k",
-        "UNLINK k",
-        "WATCH k",
-        "RF.WATCH {t}",
-        "MULTI"
+        "UNLINK k"
       })
   void othersAreRefusedWithBothRemedies(String command) {
     assertThat(strict.ask(command)).matches("-REFUSED [^|]+RF.CAS[^|]+plain-writes\\|");
@@ -45,7 +42,7 @@ class PlainWritersTest {
     String grant = "RF.CAS k " + strict.versionOf("k") + " v";
 
     assertThat(strict.ask("MULTI", grant, "EXEC"))
-        .matches("-REFUSED[^|]+\\|-ERR[^|]+\\|-EXECABORT.*");
+        .matches("-REFUSED[^|]+RF.BATCH[^|]+\\|-ERR[^|]+\\|-EXECABORT.*");
     assertThat(strict.client.table).isEmpty();
     assertThat(strict.ask(grant)).startsWith("$");
   }
@@ -56,9 +53,7 @@ class PlainWritersTest {
         .isEqualTo("+OK|".repeat(4));
     assertThat(named.ask("AUTH shop x", "SET k 3")).startsWith("+OK|-REFUSED");
     assertThat(named.ask("AUTH legacy x", "RESET", "SET k 4")).startsWith("+OK|+RESET|-NOAUTH");
-    assertThat(named.ask("AUTH legacy x", "MULTI", "SET k 5", "AUTH shop x", "EXEC"))
-        .contains("|-REFUSED");
-    assertThat(named.ask("GET k")).isEqualTo("$1|2|");
+    assertThat(named.ask("AUTH shop x", "GET k")).isEqualTo("+OK|$1|2|");
   }
 
   @Test
@@ -68,7 +63,7 @@ class PlainWritersTest {
     String grant = "RF.CAS k " + named.versionOf("k") + " v";
     named.ask("MULTI");
     readersRights.add(Right.WRITE);
-    assertThat(named.ask(grant, "EXEC")).contains("-REFUSED");
+    assertThat(named.ask(grant, "EXEC")).matches("-ERR[^|]+\\|-EXECABORT.*");
     assertThat(named.client.table).isEmpty();
   }
 
@@ -78,7 +73,7 @@ class PlainWritersTest {
       open.ask("SET acl editor");
       Rig script = new Rig(open);
       assertThat(script.ask("CLIENT SETINFO lib-name ioredis", "DEL acl")).isEqualTo("+OK|:1|");
-      script.ask("WATCH acl", "MULTI", "SET acl abandoned");
+      script.ask("MULTI", "SET acl abandoned");
       script.channel.close();
       assertThat(open.ask("GET acl")).isEqualTo("$-1|");
     }

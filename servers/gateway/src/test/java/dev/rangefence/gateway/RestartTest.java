@@ -10,12 +10,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Transactions that are under way when a gateway stops. */
 class RestartTest {
   private final Rig old = new Rig();
-  private final Rig next = old.atAnotherGateway("*");
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2})
   void aDrainLetsATransactionEndWhereverItFindsIt(int before) {
-    String[] commands = {"WATCH k", "GET k", "MULTI", "SET k v", "EXEC"};
+    String[] commands = {"MULTI", "GET k", "EXEC"};
     StringBuilder replies = new StringBuilder();
     for (int i = 0; i < commands.length; i++) {
       if (i == before) {
@@ -25,42 +24,27 @@ class RestartTest {
       replies.append(old.ask(commands[i]));
     }
 
-    assertThat(replies).hasToString("+OK|$-1|+OK|+QUEUED|*1|+OK|");
+    assertThat(replies).hasToString("+OK|+QUEUED|*1|$-1|");
     assertThat(old.channel.isOpen()).isFalse();
   }
 
   @Test
   void aDrainSeesATransactionThatIsStillInTheQueueAndBeginsNoOther() {
     old.client.holding = true;
-    old.ask("SET first v", "WATCH k", "MULTI");
+    old.ask("SET first v", "MULTI");
     old.drain();
-    assertThat(old.finish(0, ZERO) + old.finish(0, ZERO) + old.finish(0, ZERO))
-        .isEqualTo("+OK|+OK|+OK|");
-    old.ask("SET k v", "EXEC", "MULTI", "SET late v", "EXEC");
+    assertThat(old.finish(0, ZERO)).isEqualTo("+OK|+OK|");
+    old.ask("GET k", "EXEC", "MULTI", "GET late", "EXEC");
 
-    assertThat(old.finish(0, ZERO)).isEqualTo("*1|+OK|");
+    assertThat(old.finish(0, ZERO)).isEqualTo("*1|$-1|");
     assertThat(old.channel.isOpen()).isFalse();
     assertThat(old.client.held).isEmpty();
     assertThat(old.memory.usedBytes()).isZero();
   }
 
   @Test
-  void aWatchThatIsRunningOrHasFailedKeepsTheConnectionToo() {
-    old.client.holding = true;
-    old.ask("RF.WATCH {t}");
-    old.drain();
-    old.finish(0, ZERO);
-    assertThat(old.ask("UNWATCH")).isEqualTo("+OK|");
-    assertThat(old.channel.isOpen()).isFalse();
-
-    assertThat(next.ask("WATCH " + "k".repeat(5000))).startsWith("-ERR");
-    next.drain();
-    assertThat(next.ask("MULTI", "SET k v", "EXEC")).contains("-EXECABORT");
-  }
-
-  @Test
-  void aForgottenWatchHoldsUpTheDrainOnlyForItsLimit() {
-    old.ask("WATCH k");
+  void aForgottenMultiHoldsUpTheDrainOnlyForItsLimit() {
+    old.ask("MULTI", "GET k");
     old.drain();
     old.pass(RedisSession.DRAIN_LIMIT);
     old.replies();

@@ -30,41 +30,27 @@ final class Rig implements Clock {
   }
 
   Rig(Accounts accounts, MemoryPool memory) {
-    this(accounts, memory, new ScriptedClient(), new Turns(), PlainWriters.parse("*"));
+    this(accounts, memory, new ScriptedClient(), PlainWriters.parse("*"));
   }
 
   /** Another connection to the same gateway. */
   Rig(Rig first) {
-    this(
-        first.shard.accounts(),
-        first.memory,
-        first.client,
-        first.shard.turns(),
-        first.shard.plainWriters());
+    this(first.shard.accounts(), first.memory, first.client, first.shard.plainWriters());
   }
 
-  private Rig(
-      Accounts accounts,
-      MemoryPool memory,
-      ScriptedClient client,
-      Turns turns,
-      PlainWriters writers) {
+  private Rig(Accounts accounts, MemoryPool memory, ScriptedClient client, PlainWriters writers) {
     this.memory = memory;
     this.client = client;
-    shard = attach(accounts, turns, writers);
+    shard = attach(accounts, writers);
   }
 
   /** A connection to another gateway of the same cluster, which has this setting. */
   Rig atAnotherGateway(String plainWrites) {
     return new Rig(
-        shard.accounts(),
-        new MemoryPool(1 << 20),
-        client,
-        new Turns(),
-        PlainWriters.parse(plainWrites));
+        shard.accounts(), new MemoryPool(1 << 20), client, PlainWriters.parse(plainWrites));
   }
 
-  private LoopContext attach(Accounts accounts, Turns turns, PlainWriters writers) {
+  private LoopContext attach(Accounts accounts, PlainWriters writers) {
     channel.freezeTime(); // Or its timers would also go by the machine's clock.
     GatewayMeters meters =
         new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
@@ -77,7 +63,6 @@ final class Rig implements Clock {
             memory,
             new LargeReads(this),
             meters,
-            turns,
             writers);
     RedisSession.attach(channel, context, 7);
     return context;

@@ -32,7 +32,6 @@ public final class SimGateway {
             memory,
             new LargeReads(loop.clock()),
             new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory),
-            new Turns(),
             PlainWriters.parse(PlainWriters.NONE));
   }
 

@@ -134,7 +134,7 @@ public final class LateWrites extends WriteStory {
     return switch (random.nextInt(12)) {
       case 0 -> sets;
       case 1 -> "DEL " + keys;
-      case 2 -> "WATCH " + keys + "\nMULTI\n" + sets + "\nEXEC";
+      case 2 -> "MULTI\n" + sets + "\nEXEC";
       default ->
           clauses.size() == 1 && random.nextBoolean()
               ? "RF." + clauses.getFirst()
