@@ -179,6 +179,16 @@ class ArchitectureTest {
   }
 
   @Test
+  void aClientsLinksKnowNothingOfItsReadsAndWrites() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.rangefence.client.links")
+        .should()
+        .dependOnClassesThat(resideInAnyPackage("..client.reads", "..client.writes"))
+        .check(SHIPPED);
+  }
+
+  @Test
   void jraftStaysBehindTheConsensusInterface() {
     noClasses()
         .that()

@@ -3,7 +3,6 @@ package dev.rangefence.client.links;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.copies.LeaseTerm;
 import dev.rangefence.client.operations.Failure;
-import dev.rangefence.client.reads.KeysCall;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
@@ -73,8 +72,8 @@ public final class Connection implements Receiver<CacheMessage> {
 
   private State state = State.CONNECTING;
   private @Nullable Failure problem;
-  private @Nullable KeysCall gatheringAsOwner;
-  private @Nullable KeysCall gatheringAsDeputy;
+  private @Nullable Call gatheringAsOwner;
+  private @Nullable Call gatheringAsDeputy;
   private long lastCall;
   private int ticks;
   private boolean ticking;
@@ -171,11 +170,11 @@ public final class Connection implements Receiver<CacheMessage> {
   }
 
   /** The read that keys for this server may still join, as their owner or as their deputy. */
-  public @Nullable KeysCall gathering(boolean deputy) {
+  public @Nullable Call gathering(boolean deputy) {
     return deputy ? gatheringAsDeputy : gatheringAsOwner;
   }
 
-  public void gather(boolean deputy, @Nullable KeysCall read) {
+  public void gather(boolean deputy, @Nullable Call read) {
     if (deputy) {
       gatheringAsDeputy = read;
     } else {

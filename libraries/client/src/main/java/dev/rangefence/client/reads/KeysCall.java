@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * One request, for keys of any number of queries, and the taking of its answers. {@link Reads}
  * chooses its server, and makes the next attempt at a key that it does not get.
  */
-public final class KeysCall extends Call {
+final class KeysCall extends Call {
   /** Sending so much again costs as much as a further exchange. */
   private static final int COSTLY_BYTES = 64 << 10;
 

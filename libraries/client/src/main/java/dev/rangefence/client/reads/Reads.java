@@ -302,7 +302,7 @@ public final class Reads {
   }
 
   private KeysCall call(Connection connection, boolean deputy) {
-    KeysCall call = connection.gathering(deputy);
+    KeysCall call = (KeysCall) connection.gathering(deputy);
     // Keys join across a change of the map, or many moves would fill the window with tiny requests.
     if (call == null || call.full()) {
       call = new KeysCall(this, connection, deputy, router.epoch());
