@@ -129,7 +129,7 @@ final class Fallbacks {
   /** The old owner has turned down this server's offer for good, since the map names this one. */
   void takeBack(HeldRange range, HolderId self) {
     stayOut(range);
-    range.servedByNoOther = true;
+    range.takeBack();
     begin(range, new Guard(range.deed.token(), self));
   }
 
@@ -220,7 +220,7 @@ final class Fallbacks {
   void tick() {
     for (Attempt attempt : attempts.values(Interval.ALL)) {
       HeldRange range = attempt.range;
-      if (attempt.step == Step.WAITING && range.stage == Stage.RELEASED && isPromiseOver(range)) {
+      if (attempt.step == Step.WAITING && range.stage() == Stage.RELEASED && isPromiseOver(range)) {
         anyUnderWay = true;
         attempt.step = Step.SETTLING;
         dataPath.get().returning(range.deed, () -> loop.execute(() -> onSettled(attempt)));
@@ -229,7 +229,7 @@ final class Fallbacks {
   }
 
   private boolean isPromiseOver(HeldRange range) {
-    return loop.clock().nanos() - range.leftNanos >= LeaseMessage.RELEASE_PROMISE.toNanos();
+    return loop.clock().nanos() - range.leftNanos() >= LeaseMessage.RELEASE_PROMISE.toNanos();
   }
 
   /** The guard would not fence a write that an earlier tenure sent under the same token (C4). */
@@ -281,9 +281,7 @@ final class Fallbacks {
           "serving " + attempt.interval() + " again, as no controller finishes its move");
       attempt.step = Step.SERVING;
       improvised.put(attempt.interval(), attempt.guard.token());
-      range.stage = Stage.RESUMED;
-      range.writeToken = attempt.guard.token();
-      range.guardIn = true;
+      range.resume(attempt.guard.token());
       RevocableLease own = new RevocableLease(lease);
       attempt.voidLookups =
           () -> {
@@ -291,7 +289,7 @@ final class Fallbacks {
             lease.replaceView();
           };
       for (Interval part : attempt.parts) {
-        tenures.begin(part, range.fallbackEpoch, own);
+        tenures.begin(part, range.fallbackEpoch(), own);
         tenures.guarded(part, loop.clock().nanos());
         dataPath.get().writable(part);
       }
@@ -302,7 +300,7 @@ final class Fallbacks {
     boolean wasServing = attempt.step == Step.SERVING;
     attempt.step = Step.OVER;
     if (wasServing) {
-      attempt.range.stage = Stage.RELEASED;
+      attempt.range.endFallback();
       // Nobody waits for this recall (R4), so the next tenure must outwait the read leases.
       stayOut(attempt.range);
       tenures.end(attempt.interval());
@@ -312,6 +310,6 @@ final class Fallbacks {
   }
 
   private void stayOut(HeldRange range) {
-    range.leftNanos = loop.clock().nanos();
+    range.noteLeft(loop.clock().nanos());
   }
 }

@@ -86,7 +86,7 @@ final class Holdings implements GuardInstaller.Listener {
     this.confirmations = confirmations;
     this.storageWatch = storageWatch;
     this.installer = new GuardInstaller(loop, store, this);
-    this.lostGuards = new LostGuards(loop, range -> wantToken(range, range.refusedUpTo));
+    this.lostGuards = new LostGuards(loop, range -> wantToken(range, range.refusedUpTo()));
   }
 
   /** For any thread. */
@@ -105,18 +105,18 @@ final class Holdings implements GuardInstaller.Listener {
     // The range is read first. Otherwise a pause here could hand a later tenure's token to a write
     // that only the earlier tenure knows of.
     HeldRange range = heldOrReleasedAt(position);
-    Token token = range == null ? Token.NONE : range.writeToken;
-    if (range != null && !range.wantsToken && range.refusedUpTo.isAbove(Token.NONE)) {
-      loop.execute(() -> wantToken(range, range.refusedUpTo));
+    Token token = range == null ? Token.NONE : range.writeToken();
+    if (range != null && !range.wantsToken() && range.refusedUpTo().isAbove(Token.NONE)) {
+      loop.execute(() -> wantToken(range, range.refusedUpTo()));
     }
     if (range == null
-        || !range.guardIn
+        || !range.guardIn()
         || tenure.phaseAt(position) != Phase.SERVING
         || !tenure.isLeasedAt(position)) {
       return null;
     }
     long sequence = range.use.sequence.incrementAndGet();
-    if (sequence >= SEQUENCE_TO_RENEW_AT && !range.wantsToken) {
+    if (sequence >= SEQUENCE_TO_RENEW_AT && !range.wantsToken()) {
       loop.execute(() -> wantToken(range, Token.NONE));
     }
     return sequence > Version.MAX_SEQUENCE ? null : Version.of(token, (int) sequence);
@@ -127,10 +127,10 @@ final class Holdings implements GuardInstaller.Listener {
    */
   long lastVersion(long position) {
     HeldRange range = heldOrReleasedAt(position);
-    return range == null || !range.guardIn
+    return range == null || !range.guardIn()
         ? 0
         : Version.of(
-                range.writeToken, (int) Math.min(range.use.sequence.get(), Version.MAX_SEQUENCE))
+                range.writeToken(), (int) Math.min(range.use.sequence.get(), Version.MAX_SEQUENCE))
             .value();
   }
 
@@ -138,9 +138,7 @@ final class Holdings implements GuardInstaller.Listener {
   void guardsRefused(Interval interval, Token highest) {
     List<HeldRange> refused = new ArrayList<>();
     for (HeldRange range : ranges.values(interval)) {
-      if (range.guardIn && range.stage != Stage.RESUMED && !range.deed.token().isAbove(highest)) {
-        range.refusedUpTo = highest;
-        range.guardIn = false;
+      if (range.guardRefused(highest)) {
         refused.add(range);
       }
     }
@@ -179,7 +177,7 @@ final class Holdings implements GuardInstaller.Listener {
   /** The ranges that reach into {@code interval} and whose guards should stand. */
   Stream<HeldRange> guardedIn(Interval interval) {
     return ranges.values(interval).stream()
-        .filter(range -> range.wasGuarded && range.stage == Stage.HELD);
+        .filter(range -> range.wasGuarded() && range.stage() == Stage.HELD);
   }
 
   int roughCount() {
@@ -187,7 +185,7 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   boolean isHeld(HeldRange range) {
-    return range.stage == Stage.HELD && range.equals(find(range.deed));
+    return range.stage() == Stage.HELD && range.equals(find(range.deed));
   }
 
   /** Storage has said that a guard of {@code range} does not name this lease. */
@@ -219,14 +217,11 @@ final class Holdings implements GuardInstaller.Listener {
         (run, range) -> {
           Invariant.check(run.equals(range.deed.interval()), "a range is held whole");
           Invariant.check(!range.deed.token().isAbove(highestGranted), "a held token was granted");
-          Invariant.check(
-              range.install == null || range.stage == Stage.HELD,
-              "a range that is given up installs nothing");
         });
     tenures.forEach((run, tenure) -> {
       for (long position : List.of(run.first(), run.last())) {
         HeldRange range = heldOrReleasedAt(position);
-        Stage stage = range == null ? Stage.RELEASED : range.stage;
+        Stage stage = range == null ? Stage.RELEASED : range.stage();
         Invariant.check(
             stage == Stage.RESUMED || tenure.lease().equals(lease), "a tenure ends with its lease");
         Invariant.check(
@@ -246,7 +241,7 @@ final class Holdings implements GuardInstaller.Listener {
     grants.forEach(grant -> granted.put(grant.deed().interval(), true));
     change(granted.gaps(Interval.ALL), grants, lease);
     for (HeldRange range : ranges.values(Interval.ALL)) {
-      range.prompted = false;
+      range.endPrompt();
       confirm(range);
     }
   }
@@ -284,47 +279,33 @@ final class Holdings implements GuardInstaller.Listener {
             .findFirst()
             .orElse(null);
     if (same != null && same.deed.equals(deed)) {
-      boolean news = grant.fenced() && !same.controllerKnowsFenced;
-      same.controllerKnowsFenced = grant.fenced();
-      if (news) {
+      if (same.hearFenced(grant.fenced())) {
         serveIfFenced(same);
       }
       return;
     }
     replaced.forEach(this::drop);
     HeldRange range =
-        same == null
-            ? new HeldRange(grant, use, loop.clock().nanos())
-            : new HeldRange(grant, same.use, same.issuedNanos);
-    returnedBy(grant, replaced)
-        .ifPresent(old -> {
-          range.servedByNoOther = true;
-          range.fallbackEpoch = old.fallbackEpoch;
-        });
+        same == null ? HeldRange.granted(grant, use, loop.clock().nanos()) : same.split(grant);
+    returnedBy(grant, replaced).ifPresent(range::returnsFrom);
     fallbacks.forget(deed.interval());
-    range.controllerKnowsFenced = grant.fenced();
-    range.guardIn = same != null && same.guardIn;
-    range.wasGuarded = same != null && same.wasGuarded;
-    if (same != null) {
-      range.arrivesBy = same.arrivesBy;
-    } else if (!grant.fenced() && grant.shownOwner() != CacheServer.NOBODY) {
-      range.arrivesBy = grant;
-    }
-    if (range.arrivesBy != null) {
+    if (range.arrivesBy() != null) {
       arriving.add(range);
     }
     ranges = ranges.with(deed.interval(), range);
 
-    if ((same != null && same.stage != Stage.HELD) || !fallbacks.admit(grant)) {
+    if ((same != null && same.stage() != Stage.HELD) || !fallbacks.admit(grant)) {
       recall(range);
       return;
     }
-    range.continuesService = grant.fenced() && areServed(replaced, deed.interval());
+    if (grant.fenced() && areServed(replaced, deed.interval())) {
+      range.continueService();
+    }
     tenures.begin(deed.interval(), grant.firstEpoch(), lease);
-    if (replaced.stream().anyMatch(old -> old.stage == Stage.RECALLING)) {
+    if (replaced.stream().anyMatch(old -> old.stage() == Stage.RECALLING)) {
       recall(range);
-    } else if (!range.guardIn) {
-      range.install = installer.install(deed, keeper.holder());
+    } else if (!range.guardIn()) {
+      range.install(installer.install(deed, keeper.holder()));
     } else {
       serveIfFenced(range);
     }
@@ -353,9 +334,7 @@ final class Holdings implements GuardInstaller.Listener {
   public void installed(Deed deed, Token replaced) {
     HeldRange range = find(deed);
     if (range != null) {
-      range.install = null;
-      range.guardIn = true;
-      range.wasGuarded = true;
+      range.installed();
       confirm(range);
       dataPath.get().installed(deed.interval(), replaced);
       serveIfFenced(range);
@@ -363,12 +342,12 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   private void serveIfFenced(HeldRange range) {
-    if (!range.guardIn || !range.controllerKnowsFenced || range.stage != Stage.HELD) {
+    if (!range.guardIn() || !range.controllerKnowsFenced() || range.stage() != Stage.HELD) {
       return;
     }
     if (mayBeginToServe()) {
       arriving.remove(range);
-      range.arrivesBy = null;
+      range.serve();
       if (tenures.guarded(range.deed.interval(), loop.clock().nanos())) {
         confirmations.serving(range.deed);
       }
@@ -398,12 +377,12 @@ final class Holdings implements GuardInstaller.Listener {
   List<Grant> giveUpUnfinished() {
     Map<Grant, List<Interval>> unrecorded = new LinkedHashMap<>();
     for (HeldRange range : List.copyOf(arriving)) {
-      boolean installing = range.controllerKnowsFenced && !range.wasGuarded;
-      if (!installing && arriving.remove(range) && range.stage == Stage.HELD) {
-        if (!range.controllerKnowsFenced) {
-          range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
+      boolean installing = range.controllerKnowsFenced() && !range.wasGuarded();
+      if (!installing && arriving.remove(range) && range.stage() == Stage.HELD) {
+        if (!range.controllerKnowsFenced()) {
+          range.disownGuard();
           unrecorded
-              .computeIfAbsent(requireNonNull(range.arrivesBy), _ -> new ArrayList<>())
+              .computeIfAbsent(requireNonNull(range.arrivesBy()), _ -> new ArrayList<>())
               .add(range.deed.interval());
         }
         recall(range);
@@ -432,11 +411,11 @@ final class Holdings implements GuardInstaller.Listener {
         || !range.mayFallBack()
         || !range.deed.interval().equals(offered.interval())
         || range.deed.token().isAbove(offered.token())
-        || (range.deed.equals(offered) && range.wasGuarded)
+        || (range.deed.equals(offered) && range.wasGuarded())
         || !fallbacks.take(range, new Guard(offered.token(), target))) {
       return false;
     }
-    if (range.stage == Stage.HELD) {
+    if (range.stage() == Stage.HELD) {
       recall(range); // The request to release never came.
     }
     return true;
@@ -446,12 +425,9 @@ final class Holdings implements GuardInstaller.Listener {
   void takeBack(Grant offered) {
     List<HeldRange> held = ranges.values(offered.deed().interval());
     if (held.stream()
-        .allMatch(range -> range.deed.equals(offered.deed()) && range.stage == Stage.RELEASED)) {
+        .allMatch(range -> range.deed.equals(offered.deed()) && range.stage() == Stage.RELEASED)) {
       HeldRange range =
-          held.isEmpty()
-              ? new HeldRange(offered, new TokenUse(), loop.clock().nanos())
-              : held.getFirst();
-      range.stage = Stage.RELEASED;
+          held.isEmpty() ? HeldRange.offered(offered, loop.clock().nanos()) : held.getFirst();
       fallbacks.takeBack(range, keeper.holder());
     }
   }
@@ -476,21 +452,20 @@ final class Holdings implements GuardInstaller.Listener {
 
   private void wantToken(HeldRange range, Token above) {
     // If the range was split meanwhile, the deed still stands for both halves.
-    if (!range.wantsToken && range.stage == Stage.HELD) {
-      range.wantsToken = true;
+    if (!range.wantsToken() && range.stage() == Stage.HELD) {
+      range.wantToken();
       confirmations.wantToken(range.deed, above);
     }
   }
 
   /** Tells the controller what it has yet to act on. Saying it twice does no harm. */
   private void confirm(HeldRange range) {
-    if (range.stage == Stage.RELEASED) {
-      confirmations.released(range.deed, range.prompted);
-      range.prompted = false;
+    if (range.stage() == Stage.RELEASED) {
+      confirmations.released(range.deed, range.endPrompt());
       fallbacks.onReleased(range, keeper.holder());
-    } else if (range.stage == Stage.HELD && range.wantsToken) {
+    } else if (range.stage() == Stage.HELD && range.wantsToken()) {
       confirmations.wantToken(range.deed, Token.NONE);
-    } else if (range.stage == Stage.HELD && range.guardIn && !range.controllerKnowsFenced) {
+    } else if (range.stage() == Stage.HELD && range.guardIn() && !range.controllerKnowsFenced()) {
       confirmations.installed(range.deed);
     }
   }
@@ -498,8 +473,8 @@ final class Holdings implements GuardInstaller.Listener {
   /** Starts to give up a range, unless the request is for an earlier token. */
   void release(Deed deed) {
     HeldRange range = find(deed);
-    if (range != null && range.stage == Stage.HELD) {
-      range.prompted = true;
+    if (range != null && range.stage() == Stage.HELD) {
+      range.prompt();
       recall(range);
     }
   }
@@ -509,20 +484,19 @@ final class Holdings implements GuardInstaller.Listener {
     fallbacks.withdraw();
     endTenures(Interval.ALL);
     ranges.values(Interval.ALL).stream()
-        .filter(range -> range.stage == Stage.HELD)
+        .filter(range -> range.stage() == Stage.HELD)
         .forEach(this::recall);
   }
 
   private void recall(HeldRange range) {
-    range.stage = Stage.RECALLING;
-    range.cancelInstall();
+    range.recall();
     tenures.advance(range.deed.interval(), Phase.SERVING, Phase.RELEASING);
     dataPath.get().recall(range.deed.interval(), whileCurrent(range, () -> drain(range)));
   }
 
   private void drain(HeldRange range) {
-    range.stage = Stage.DRAINING;
-    if (range.wasGuarded) {
+    range.drain();
+    if (range.wasGuarded()) {
       dataPath.get().leaving(range.deed, tenures.runsIn(range.deed.interval()));
     }
     endTenures(range.deed.interval());
@@ -533,7 +507,7 @@ final class Holdings implements GuardInstaller.Listener {
             whileCurrent(
                 range,
                 () -> {
-                  range.stage = Stage.RELEASED;
+                  range.release();
                   confirm(range);
                 }));
   }

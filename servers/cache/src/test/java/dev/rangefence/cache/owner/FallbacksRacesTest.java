@@ -22,7 +22,7 @@ final class FallbacksRacesTest {
       Fallbacks fallbacks =
           Races.shared(new Fallbacks(new Races.HeldLoop(), null, new Tenures(), () -> null));
       Grant grant = new Grant(new Deed(RANGE, new Token(1)), 1, 1, true);
-      HeldRange range = new HeldRange(grant, new TokenUse(), 0);
+      HeldRange range = HeldRange.offered(grant, 0);
       fallbacks.takeBack(range, SELF);
       Races.run(
           () -> fallbacks.take(range, new Guard(new Token(2), SELF)),
