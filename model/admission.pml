@@ -364,10 +364,10 @@ inline seekPromise(p, others) {
   }
 }
 
-inline claim(p, q) {
+inline bid(p, q) {
   d_step {
     role[p] == Claiming && asked[p] & bit(q) && inTouch(p, q) && disk[q].term <= boot[p] ->
-    printf("%d answers the claim of %d\n", q, p);
+    printf("%d answers the bid of %d\n", q, p);
     shareRosters(p, q);
     enterClaim(q, p);
     floor[q] = (admitted(q) && !reaches(disk[q].last, known[p]) ->
@@ -450,7 +450,7 @@ end:
   eachSet(seekPromise, 4)
   eachSet(seekPromise, 8)
   eachSet(seekPromise, 12)
-  eachPeer(claim)
+  eachPeer(bid)
   :: finishClaim(_pid)
   od
 }

@@ -2,7 +2,7 @@
  * A group goes on from an old copy of a disk after its witnesses were made to forget, and disks of
  * the history that was given up then return: rule G16 of docs/internals/protocol.md.
  *
- * Each history is a cluster id and the term of its last entry. A claim leaps by one or two. A disk is
+ * Each history is a cluster id and the term of its last entry. A bid leaps by one or two. A disk is
  * let in if it has the cluster's id (I1) and its log reaches what the witnesses remember, which
  * admission.pml covers. No clock takes part.
  *
@@ -20,7 +20,7 @@ byte copyId = 1, copy = 1;    /* a copy of some history's disk */
 byte lostId, lost;            /* a disk of any history that was given up */
 byte acknowledged = 1;        /* the witnesses' memory */
 
-inline claim() {
+inline bid() {
   if
   :: term = term + 1
   :: term = term + 2
@@ -31,7 +31,7 @@ inline claim() {
 active proctype group() {
 end:
   do
-  :: atomic { term < TERMS -> claim() }
+  :: atomic { term < TERMS -> bid() }
   :: atomic { copyId = id; copy = term }
   :: atomic {
        drawn < IDS && copy < TERMS ->
@@ -48,7 +48,7 @@ end:
        id = drawn;
 #endif
        term = copy;
-       claim()
+       bid()
      }
   :: assert(lostId != id || lost < acknowledged)
   od

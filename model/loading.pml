@@ -15,7 +15,7 @@ mtype = { UNKNOWN, CLOSED, OPEN, NEWS, GRANT, NONE, LOADING, OPENED };
 
 #define NOBODY 2
 
-mtype mark = NONE;
+mtype banner = NONE;
 byte rewrites;                /* stands for the banner's version */
 bool stored, deleted;         /* the key in storage, and whether an application has deleted it */
 
@@ -65,24 +65,24 @@ inline grant(s) {
 active proctype Controllers() {
 end:
   do
-  :: atomic { closed && mark == OPENED -> open() }
-  :: atomic { closed && mark != OPENED -> confirmed = true }
+  :: atomic { closed && banner == OPENED -> open() }
+  :: atomic { closed && banner != OPENED -> confirmed = true }
   :: atomic { mayGrant && granted != 0 && inSession[0] && len(session[0]) < 2 -> grant(0) }
   :: atomic { mayGrant && granted != 1 && inSession[1] && len(session[1]) < 2 -> grant(1) }
   :: atomic { faults < 3 -> faults++; newLeader() }
   :: atomic { faults < 3 && !movedSinceOpening -> faults++; newLeader(); closed = true }
   :: atomic { faults < 3 -> faults++; newLeader();
        owns[0] = false; owns[1] = false; granted = NOBODY; movedSinceOpening = true;
-       if :: mark != OPENED -> stored = false :: skip fi;
+       if :: banner != OPENED -> stored = false :: skip fi;
 #ifndef BUG_RECOVERY_KEEPS_VERSIONS
-       if :: mark == LOADING -> rewrites++ :: else fi;
+       if :: banner == LOADING -> rewrites++ :: else fi;
 #endif
 #if defined(BUG_RECOVERY_IGNORES_MARKS)
        closed = false
 #elif defined(BUG_NO_MARK_MEANS_OPEN)
-       closed = mark == LOADING
+       closed = banner == LOADING
 #else
-       closed = mark != OPENED
+       closed = banner != OPENED
 #endif
      }
   od
@@ -123,7 +123,7 @@ end:
        if :: granted == s -> granted = NOBODY :: else fi }
   :: atomic { waiting[s] && owns[s] -> waiting[s] = false;
        if :: mayCommit -> assert(!deleted); stored = true :: else fi }
-  :: atomic { answers -> assert(stored || deleted) } /* Any server may read as a backup. */
+  :: atomic { answers -> assert(stored || deleted) } /* Any server may read as a deputy. */
   :: atomic { answers && owns[s] -> stored = false; deleted = true }
   od
 }
@@ -133,7 +133,7 @@ end:
 active [2] proctype Loader() {
   byte seen;
 end_begin:
-  atomic { someServerTakesIt && mark != OPENED -> mark = LOADING };
+  atomic { someServerTakesIt && banner != OPENED -> banner = LOADING };
 end_write:
   do
   :: atomic { heard[0] == CLOSED -> waiting[0] = true }
@@ -145,7 +145,7 @@ end_read_back:
   atomic { stored -> seen = rewrites };
 #endif
 end_open:
-  atomic { someServerTakesIt && seen == rewrites -> mark = OPENED }
+  atomic { someServerTakesIt && seen == rewrites -> banner = OPENED }
 }
 
 init { atomic { run Server(0); run Server(1) } }

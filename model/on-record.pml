@@ -2,8 +2,8 @@
  * One write in a group of three, and who may be shown it: rule G11 of docs/internals/protocol.md.
  *
  * Any voter and the controllers may be silent for any time. In the end every process dies, so that
- * only disks and the controllers' mark remember anything. One disk goes back, and any two voters
- * go on, unless they lack what the mark names.
+ * only disks and the controllers' point remember anything. One disk goes back, and any two voters
+ * go on, unless they lack what the point names.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */

@@ -10,7 +10,7 @@
  * that the drift bound buys, in `termHasRunOut`. A value is the number of the write that
  * stored it, and 0 is "not found". Variables under "ghost" are read by assertions alone.
  *
- * Optional parts: GUARD_LOSS, HAND_OVER, BACKUP_READS, REVALIDATION, KEY_SETS, RESTORE,
+ * Optional parts: GUARD_LOSS, HAND_OVER, DEPUTY_READS, REVALIDATION, KEY_SETS, RESTORE,
  * STORAGE_RENEWS, SUCCESSION.
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then
  * fails. TOKENS and WRITES bound the search. OVERLAPS adds the readers of a marked key.
@@ -583,14 +583,14 @@ end:
 
 /* ================================ Deputy server (C2) ================================ */
 
-#ifdef BACKUP_READS
-#ifdef BUG_BACKUP_JOINS_EARLIER_READ
+#ifdef DEPUTY_READS
+#ifdef BUG_DEPUTY_JOINS_EARLIER_READ
 #define mayShare true
 #else
 #define mayShare (quorumRead == 0)                                /* It is yet to be sent. */
 #endif
 
-#ifdef BUG_BACKUP_TRUSTS_COPY
+#ifdef BUG_DEPUTY_TRUSTS_COPY
 #define isConfirmed true
 #else
 #define isConfirmed (copy != 0 && write[copy].version == write[value].version)
@@ -600,7 +600,7 @@ end:
  * It holds no lease. Requests that wait together share one question to storage. With a copy at hand,
  * its own or a client's, it asks for the version alone, and for the value only if that differs.
  */
-active proctype Backup() {
+active proctype Deputy() {
   mtype quorumRead;
   byte value;
   byte copy = NOTHING;

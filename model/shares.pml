@@ -4,7 +4,7 @@
  * Two pieces have one key each. Two runs each load one piece, and then try to open the cluster.
  * An earlier run may have loaded the second piece. With TWO_SOURCES the runs' files may differ.
  * With ONE_LOG storage is a database, which twice goes back to an earlier state, and repeats no
- * version. Otherwise one recovery gives up any keys and receipts, and writes the marks anew.
+ * version. Otherwise one recovery gives up any keys and receipts, and writes the banners anew.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -13,19 +13,19 @@ typedef Storage {
   byte key[2];                /* its version, or 0 */
   byte receipt[2];            /* its version, or 0 */
   byte seal[2];               /* the epoch that it names, or 0 */
-  byte mark                   /* the version of a mark other than the first */
+  byte banner                   /* the version of a banner other than the first */
 };
 
 Storage stored, earlier;
-byte epoch = 1;               /* the first mark's version */
+byte epoch = 1;               /* the first banner's version */
 byte version = 1;
-byte named, origin[2];        /* the source in the marks, and the one that each key is from */
+byte named, origin[2];        /* the source in the banners, and the one that each key is from */
 bool lost, opened;
 
 inline copy(to, from) {
   to.key[0] = from.key[0]; to.receipt[0] = from.receipt[0]; to.seal[0] = from.seal[0];
   to.key[1] = from.key[1]; to.receipt[1] = from.receipt[1]; to.seal[1] = from.seal[1];
-  to.mark = from.mark
+  to.banner = from.banner
 }
 
 inline giveUp(p) {
@@ -48,7 +48,7 @@ end_again:
   atomic { !opened -> copy(stored, earlier) }
 #else
 end:
-  atomic { !opened -> giveUp(0); giveUp(1); epoch++; version++; stored.mark = version; lost = true }
+  atomic { !opened -> giveUp(0); giveUp(1); epoch++; version++; stored.banner = version; lost = true }
 #endif
 }
 
@@ -116,18 +116,18 @@ open:
   tries++;
 end_tries:
   tries <= 2;                 /* Two runs could overtake each other for ever. */
-  atomic { if :: whole && !opened -> seen = stored.mark :: else -> goto over fi;
+  atomic { if :: whole && !opened -> seen = stored.banner :: else -> goto over fi;
     first[0] = stored.receipt[0]; first[1] = stored.receipt[1] };
-  atomic { if :: stored.mark == seen -> version++; stored.mark = version :: else fi };
+  atomic { if :: stored.banner == seen -> version++; stored.banner = version :: else fi };
 #ifdef BUG_NO_SECOND_LOOK
-  stamp = stored.mark;
+  stamp = stored.banner;
 #else
-  atomic { if :: whole -> stamp = stored.mark :: else -> goto over fi;
+  atomic { if :: whole -> stamp = stored.banner :: else -> goto over fi;
     if :: sameSeals :: else -> goto open fi };
 #endif
   if :: stamp > seen :: else -> goto open fi;
   atomic { if
-    :: stored.mark == stamp -> assert(stored.key[0] && stored.key[1] && origin[0] == origin[1]); opened = true
+    :: stored.banner == stamp -> assert(stored.key[0] && stored.key[1] && origin[0] == origin[1]); opened = true
     :: else -> goto open
     fi };
 over:

@@ -215,7 +215,7 @@ end:
      }
 #endif
 
-#ifdef BACKUPS
+#ifdef DEPUTIES
   /* It reads storage, for another client before this read, or for this one. */
   :: d_step { !reading && sighted[k] == 255 -> sight(k) }
   :: d_step { call[k] == Sent -> sight(k); reply(k, stored[k], sightedSince[k]) }

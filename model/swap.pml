@@ -2,7 +2,7 @@
  * A Raft group of A, B and C gives A's vote to D, through a joint configuration. admission.pml has
  * the rest of admission, and changes of one voter, whose majorities always meet.
  *
- * An election is one step, and so is a claim, in which the replicas that answer let a wiped one in
+ * An election is one step, and so is a bid, in which the replicas that answer let a wiped one in
  * again. That replica takes the longest of their logs, which stands for its floor. No witness helps.
  * A log is known by its last entry.
  *
@@ -113,7 +113,7 @@ init {
             wipes++; wiped = bit(p); leading = leading & ~wiped;
             term[p] = 0; last[p] = 0; commit[p] = 0
        :: s & wiped && s & bit(p) && within(s, those(trails, p)) && mayClaim(s, last[p]) ->
-            printf("the set %d answers a claim, with the log of %d\n", s, p);
+            printf("the set %d answers a bid, with the log of %d\n", s, p);
             next++;
             enterTerm(s, next);
             for (i : 0 .. 3) { last[i] = (wiped & bit(i) -> last[p] : last[i]) }

@@ -4,8 +4,8 @@
  * witness itself, by the reminders of rule G9 in docs/internals/protocol.md.
  *
  * A log is the set of its eras, and separately the set of its writes, which no rule may look at.
- * A replica's mark is the last era in which it knows of an acknowledged entry. The cache server that
- * sent the revocation keeps such a mark too, and is cut off whenever the group resumes.
+ * A replica's point is the last era in which it knows of an acknowledged entry. The cache server that
+ * sent the revocation keeps such a point too, and is cut off whenever the group resumes.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -14,8 +14,8 @@
 #define REVOCATION 1
 #define has(set, term) (((set) >> (term)) & 1)
 
-byte terms[3] = 2, last[3] = 1, mark[3] = 1;
-byte copyTerms[3] = 2, copyLast[3] = 1, copyMark[3] = 1;
+byte terms[3] = 2, last[3] = 1, point[3] = 1;
+byte copyTerms[3] = 2, copyLast[3] = 1, copyPoint[3] = 1;
 byte writes[3];
 bool remembers[3];            /* it was told that the revocation was acknowledged */
 byte drawn = 2, writersMark = 1;
@@ -29,14 +29,14 @@ bool wentBack, running, revoked;
 #ifdef BUG_REMINDER_UNHEEDED
 #define isIn(i) answers(i)
 #else
-#define objects(j, i) (answers(j) && bypasses(i, mark[j]))
+#define objects(j, i) (answers(j) && bypasses(i, point[j]))
 #define isIn(i) (answers(i) && !objects(0, i) && !objects(1, i) && !objects(2, i))
 #endif
 
 #ifdef BUG_LEADER_UNCONFIRMED
 #define confirms(leader, i) true
 #else
-#define confirms(leader, i) has(terms[leader], mark[i])
+#define confirms(leader, i) has(terms[leader], point[i])
 #endif
 
 #ifdef BUG_WRITER_BELIEVES_ANY_LEAP
@@ -62,7 +62,7 @@ inline commit() {
   fi;
   overwrite(follower);
   assert(!revoked || !writerBelieves(leader) || writes[leader] == REVOCATION);
-  mark[leader] = last[leader]; mark[follower] = last[leader]
+  point[leader] = last[leader]; point[follower] = last[leader]
 }
 
 active proctype group() {
@@ -96,13 +96,13 @@ end:
      }
   :: d_step {
        !wentBack ->
-       for (i : 0 .. 2) { copyTerms[i] = terms[i]; copyLast[i] = last[i]; copyMark[i] = mark[i] };
+       for (i : 0 .. 2) { copyTerms[i] = terms[i]; copyLast[i] = last[i]; copyPoint[i] = point[i] };
        i = 0
      }
   :: d_step {
        !wentBack ->
        for (i : 0 .. 2) {
-         swap(terms[i], copyTerms[i]); swap(last[i], copyLast[i]); swap(mark[i], copyMark[i])
+         swap(terms[i], copyTerms[i]); swap(last[i], copyLast[i]); swap(point[i], copyPoint[i])
        };
        wentBack = true; running = true; i = 0
      }
@@ -113,7 +113,7 @@ end:
 #endif
   :: atomic {
        wentBack -> select(i : 0 .. 2);
-       terms[i] = copyTerms[i]; last[i] = copyLast[i]; mark[i] = copyMark[i];
+       terms[i] = copyTerms[i]; last[i] = copyLast[i]; point[i] = copyPoint[i];
        writes[i] = 0; remembers[i] = false; running = false; i = 0
      }
   od

@@ -1,0 +1,40 @@
+# The cache's rooms, and one meaning for each word
+
+A review of 0.4.1 found that `cache/keys` had 57 files, and that 17 of its classes reached everything through `Shard`. So none could be read without the rest.
+`HeldRange` had a stage and seven flags, which three classes set directly. *Position*, *mark*, *claim* and *backup* each had two to six meanings.
+
+## The packages
+
+We first only moved the files, with a tool on the compiler's tree that made public just what another package uses. Then each class got what it uses.
+
+| Option | Verdict |
+|---|---|
+| Keep `Shard`, and make it public | The first step. The packages were then only folders, since each used `Shard` and `Shard` used each |
+| An interface of `Shard` for each package | Shorter constructors, but still a locator, and a call through an interface for each use |
+| Constructor arguments everywhere | Chosen for the classes that exist once for each loop |
+| The same for those that are made for each key or write | `ClaimedWrite` would copy eleven references for each write. They take one record, `Parts` |
+
+We had planned six packages, and expected writes to stand above listings. But a listing takes a claim and a commit tells the listings, so the two formed a cycle. The claims became a seventh package.
+Three other cycles ended in small interfaces, each declared by the lower package: `KeySetLoader.Bequest`, `DeputyReads.HintKeeper` and `FrontedKeys.Memory`.
+The cost is about 500 more lines, mostly imports, fields and constructors. `Hints` has ten arguments and `Listings` twelve, which shows what the locator hid.
+
+## A held range
+
+We first meant to fold the flags into the stage. That fails for the guard: any thread may learn that storage has refused it, so one field would need a compare-and-set in each step. The controllers' word on the fence can also come in any stage.
+So the table has the 13 steps that the server itself takes, each with the one stage that allows it, and news is outside it. The fields are private.
+
+## The words
+
+| Word | Stays for | The others became |
+|---|---|---|
+| position | A key's hash | *point*, in a log |
+| mark | What a write puts on its key | A group's *point*, a load's *banner*, a leader's *stake*, the *reservation key* |
+| claim | A write's place in line | A range's *deed*, a replica's *bid*, placement's `Inventory`, `ReservedPorts` |
+| backup | A copy of the data | An owner's *deputy* |
+
+A script did it, by word and by file, and left string literals alone. It was wrong about ten times. The compiler caught most of those, and reading the changed comments caught the rest, such as "Points the handshake as done".
+Two slipped through for a quarter of an hour: values that lie "in deputies", and a model's comment that named a switch which its code lacked.
+
+## How we know that nothing changed
+
+The simulation gives each seed a digest of the times of all its events. We ran 800 seeds, of all five kinds, before the first of these commits and after the last. All passed, and all 800 digests were equal.
