@@ -13,10 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * A database that goes back loses nothing unnoticed, and does without rules H3, H4 and H7 to H9.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class DatabaseDisastersTest {
   private static final int SEEDS = Integer.getInteger("seeds", 60);
   private static final String RECORDER = "cache.owner.MarkRecorder";

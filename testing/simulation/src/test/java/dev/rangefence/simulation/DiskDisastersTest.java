@@ -16,8 +16,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Restored, wiped and re-created clusters keep the promises, and do not without rules I1 to I8. */
+@Execution(ExecutionMode.CONCURRENT)
 class DiskDisastersTest {
   private static final int SEEDS = Integer.getInteger("seeds", 60);
 
@@ -170,13 +173,11 @@ class DiskDisastersTest {
       String story, String check, String type, String method, Consumer<CodeBuilder> body) {
     Mutant mutant = new Mutant(type, method, body);
     assertThat(
-            LongStream.rangeClosed(1, 600)
-                .parallel()
-                .mapToObj(seed -> failureOf(story, mutant, seed))
-                .filter(failure -> failure != null && failure.contains(check))
-                .findAny())
+            Seeds.anyCatches(
+                LongStream.rangeClosed(1, 600),
+                seed -> String.valueOf(failureOf(story, mutant, seed)).contains(check)))
         .as("a seed that fails " + check)
-        .isPresent();
+        .isTrue();
   }
 
   private static String failureOf(String story, Mutant mutant, long seed) {

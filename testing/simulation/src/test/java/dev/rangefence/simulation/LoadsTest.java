@@ -7,13 +7,15 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A cluster opens once, with one whole source, and does not without each part of rule I9. */
+@Execution(ExecutionMode.CONCURRENT)
 class LoadsTest {
   private static final int SEEDS = Integer.getInteger("seeds", 60);
   private static final int MAX_SEEDS = 300;
@@ -110,13 +112,10 @@ class LoadsTest {
 
   private static void assertCaught(String check, Mutant mutant) {
     assertThat(
-            LongStream.rangeClosed(1, MAX_SEEDS)
-                .parallel()
-                .mapToObj(seed -> mutant.failureOf(Loads.class, seed))
-                .filter(Objects::nonNull)
-                .filter(failure -> failure.contains(check))
-                .findAny())
+            Seeds.anyCatches(
+                LongStream.rangeClosed(1, MAX_SEEDS),
+                seed -> String.valueOf(mutant.failureOf(Loads.class, seed)).contains(check)))
         .as("a seed that fails with '" + check + "'")
-        .isPresent();
+        .isTrue();
   }
 }

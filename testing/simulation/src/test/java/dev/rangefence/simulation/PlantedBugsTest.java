@@ -10,7 +10,6 @@ import dev.rangefence.store.Write;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -303,13 +302,10 @@ class PlantedBugsTest {
 
   private static void assertCaught(String check, Mutant mutant, LongStream seeds) {
     assertThat(
-            seeds
-                .parallel()
-                .mapToObj(seed -> mutant.failureOf(Simulation.class, seed))
-                .filter(Objects::nonNull)
-                .filter(failure -> failure.contains(check))
-                .findAny())
+            Seeds.anyCatches(
+                seeds,
+                seed -> String.valueOf(mutant.failureOf(Simulation.class, seed)).contains(check)))
         .as("a seed that fails " + check)
-        .isPresent();
+        .isTrue();
   }
 }

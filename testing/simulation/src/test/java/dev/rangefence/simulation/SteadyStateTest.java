@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 /** Service under lasting conditions, and two bugs of 0.4.0 that one success for each key hid. */
 class SteadyStateTest {
   private static final int SEEDS = Integer.getInteger("seeds", 24);
-  private static final int SEEDS_AT_A_TIME = 4;
 
   /** About one seed in fourteen finds the window that never probes. */
   private static final int MOST_SEEDS_FOR_A_BUG = 200;
@@ -53,18 +52,13 @@ class SteadyStateTest {
         new Mutant("cache.keys.writes.ClaimedWrite", "awaitChecks", CodeBuilder::return_));
   }
 
-  /** Tries a few seeds at a time, and stops at a find, since each takes seconds. */
   private static void assertCaught(String flow, long firstSeed, Mutant mutant) {
     assertThat(
-            LongStream.iterate(firstSeed, seed -> seed + SEEDS_AT_A_TIME)
-                .limit(MOST_SEEDS_FOR_A_BUG / SEEDS_AT_A_TIME)
-                .anyMatch(from ->
-                    LongStream.range(from, from + SEEDS_AT_A_TIME)
-                        .parallel()
-                        .anyMatch(seed ->
-                            String.valueOf(mutant.failureOf(SteadyState.class, seed))
-                                    .startsWith(flow)
-                                && SteadyState.failureOf(seed) == null)))
+            Seeds.anyCatches(
+                LongStream.range(firstSeed, firstSeed + MOST_SEEDS_FOR_A_BUG),
+                seed ->
+                    String.valueOf(mutant.failureOf(SteadyState.class, seed)).startsWith(flow)
+                        && SteadyState.failureOf(seed) == null))
         .as("some seed finds the planted bug")
         .isTrue();
   }
