@@ -45,12 +45,11 @@
     <string.concat>indyWithConstants</string.concat>
     <format.mode>check</format.mode>
     <format.skip>false</format.skip>
-    <!-- -DskipTests skips every test, and -DskipITs only those on real processes. -->
-    <skipTests>false</skipTests>
-    <skipITs>${skipTests}</skipITs>
+    <!-- A module names its tests that are long or race a real clock. They need -Pscenarios or -Dtest. -->
+    <test.long>None</test.long>
+    <test.excluded>${test.long}</test.excluded>
     <errorprone.common>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:AddressSelection:OFF</errorprone.common>
-    <!-- Modules on the build's longest path raise this, unless their tests run against real timeouts. -->
-    <test.jvms>1</test.jvms>
+    <test.jvms>0.25C</test.jvms>
     <test.jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</test.jvm.flags>
   </properties>
 
@@ -357,6 +356,10 @@
           <configuration>
             <useModulePath>false</useModulePath>
             <forkCount>${test.jvms}</forkCount>
+            <excludes>
+              <exclude>${test.excluded}</exclude>
+              <exclude>**/*$*</exclude>
+            </excludes>
             <argLine>${test.jvm.flags}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
@@ -396,6 +399,14 @@
   </build>
 
   <profiles>
+    <!-- Every test. Those that race a real clock must not starve each other. -->
+    <profile>
+      <id>scenarios</id>
+      <properties>
+        <test.excluded>None</test.excluded>
+        <test.jvms>1</test.jvms>
+      </properties>
+    </profile>
     <!-- The formatter and the linters. -Dquick leaves them out. -->
     <profile>
       <id>lint</id>

@@ -11,6 +11,8 @@
   <description>The rangefence command, its archive, and the tests of the whole system on real processes.</description>
 
   <properties>
+    <!-- Spin takes ten minutes of CPU. -->
+    <test.long>**/ModelTest</test.long>
     <distribution>${project.basedir}/../distribution</distribution>
     <assembly.skipAssembly>false</assembly.skipAssembly>
   </properties>
@@ -245,26 +247,12 @@
             <rangefence.tools>${distribution}/target/rangefence-tools-${project.version}.tar.gz</rangefence.tools>
           </systemPropertyVariables>
         </configuration>
-        <executions>
-          <execution>
-            <id>features</id>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-            <configuration>
-              <!-- Each test class starts a cluster of ten JVMs, which keeps about four cores busy. -->
-              <forkCount>0.15C</forkCount>
-              <excludedGroups>scenarios</excludedGroups>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>
 
   <profiles>
-    <!-- The scenarios' limits are in real time, so they run last, with nothing beside them. -->
+    <!-- Tests on real processes. The scenarios' limits are the tightest, so nothing runs beside them. -->
     <profile>
       <id>scenarios</id>
       <build>
@@ -272,6 +260,18 @@
           <plugin>
             <artifactId>maven-failsafe-plugin</artifactId>
             <executions>
+              <execution>
+                <id>features</id>
+                <goals>
+                  <goal>integration-test</goal>
+                  <goal>verify</goal>
+                </goals>
+                <configuration>
+                  <!-- Each test class starts a cluster of ten JVMs, which keeps about four cores busy. -->
+                  <forkCount>0.15C</forkCount>
+                  <excludedGroups>scenarios</excludedGroups>
+                </configuration>
+              </execution>
               <execution>
                 <id>scenarios</id>
                 <goals>

@@ -11,6 +11,11 @@
   <artifactId>rangefence-front</artifactId>
   <description>An application's own PostgreSQL tables, read through the cache.</description>
 
+  <properties>
+    <!-- They start PostgreSQL, and race real timeouts. -->
+    <test.long>**/*Test</test.long>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>

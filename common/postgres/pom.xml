@@ -11,6 +11,11 @@
   <artifactId>rangefence-postgres</artifactId>
   <description>PostgreSQL as a backing store.</description>
 
+  <properties>
+    <!-- They start PostgreSQL, and race real timeouts. -->
+    <test.long>**/*Test</test.long>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>

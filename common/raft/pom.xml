@@ -11,6 +11,11 @@
   <artifactId>rangefence-raft</artifactId>
   <description>The consensus interface, and JRaft behind it.</description>
 
+  <properties>
+    <!-- They race real timeouts. -->
+    <test.long>**/jraft/*Test, **/history/*Test, **/snapshot/*Test, **/disk/*Test, **/WorkersTest</test.long>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>

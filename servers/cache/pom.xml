@@ -11,10 +11,6 @@
   <artifactId>rangefence-cache</artifactId>
   <description>The cache server, as a library.</description>
 
-  <properties>
-    <test.jvms>0.15C</test.jvms>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>

@@ -11,10 +11,6 @@
   <artifactId>rangefence-controller</artifactId>
   <description>Leases, tokens and the range map; and where tablets live.</description>
 
-  <properties>
-    <test.jvms>0.15C</test.jvms>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>

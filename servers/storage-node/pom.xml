@@ -11,10 +11,6 @@
   <artifactId>rangefence-storage-node</artifactId>
   <description>The storage node: tablets and guards over RocksDB.</description>
 
-  <properties>
-    <test.jvms>0.15C</test.jvms>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>

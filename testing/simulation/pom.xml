@@ -11,6 +11,16 @@
   <artifactId>rangefence-simulation</artifactId>
   <description>The seeded simulation of the shipped protocol classes.</description>
 
+  <properties>
+    <!-- Each takes a minute of CPU or more. -->
+    <test.long>
+      **/ColdKeysTest, **/DatabaseDisastersTest, **/DiskDisastersTest, **/FanOutTest,
+      **/FrontedTablesTest, **/FullHeapTest, **/LateWritesTest, **/LoadsTest, **/OverloadTrialTest,
+      **/PlantedBugsTest, **/SimulationTest, **/SnapshotStoriesTest, **/SteadyStateTest,
+      **/WriteStoriesTest
+    </test.long>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>

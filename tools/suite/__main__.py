@@ -1,4 +1,4 @@
-"""Builds once, runs all that only computes in one pool, and then the rest on cores of their own."""
+"""Runs `mvn verify` beside all else that only computes, and then the rest on cores of their own."""
 
 import argparse
 import os
@@ -23,16 +23,21 @@ class Run:
         self.began = time.monotonic()
 
     def everything(self, is_built: bool) -> None:
+        verify = self.start([catalog.VERIFY], 1)
         pending = self.start(catalog.BESIDE_THE_BUILD, len(catalog.BESIDE_THE_BUILD))
         is_built = is_built or not self.one(catalog.BUILD, []).failures
         tests = catalog.find_tests() if is_built else catalog.Tests()
         self.end_phase("the build")
 
-        pending += self.start(tests.simulations, max(1, len(CORES) // 4))
-        pending += self.start(tests.units, max(1, len(CORES) // 4))
+        at_a_time = max(1, len(CORES) // 4)
+        pending += self.start(tests.preparations, at_a_time)
+        pending += self.start(tests.simulations, at_a_time)
+        if not verify or verify[0].result().failures:
+            pending += self.start([catalog.JAVA_LINTERS], 1)
+        pending += self.start(catalog.left_by_maven(tests), at_a_time)
         for each in pending:
             each.result()
-        self.end_phase("linters, models, seeds and unit tests")
+        self.end_phase("mvn verify, linters, models and seeds")
 
         run_in_lanes(self.chosen(tests.real_time), CORES, self.one)
         self.end_phase("tests and scenarios in real time")

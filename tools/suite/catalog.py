@@ -69,17 +69,28 @@ def linter(language: str, needs: str, script: str) -> Job:
 FILES = "git ls-files -z --cached --others --exclude-standard"
 CHART_TESTS = f"{shlex.quote(PYTHON)} -m pytest -p no:cacheprovider --tb=short deploy/test -k"
 
+IN_A_FRESH_COPY = f"""
+    copy=$(mktemp -d) && trap 'rm -rf "$copy"' EXIT
+    {FILES} | tar -c --null --ignore-failed-read -T - | tar -x -C "$copy"
+    cd "$copy"
+"""
+
+# The README's command, under whichever Java the caller has.
+VERIFY = Job(
+    "mvn-verify",
+    shell(f"""{IN_A_FRESH_COPY}
+        code=0
+        JAVA_HOME=$CALLERS_JAVA_HOME mvn verify || code=$?
+        find . -path '*/surefire-reports/*' -type f -exec cp -t '{OUT}/mvn-verify' {{}} +
+        exit $code
+    """),
+)
+
+JAVA_LINTERS = linter(
+    "java", "mvn", f"{IN_A_FRESH_COPY} {MAVEN} --fail-at-end -Dassembly.skipAssembly verify"
+)
+
 BESIDE_THE_BUILD = [
-    # Error Prone is a part of the compiler, so it builds a copy, and no test waits for it.
-    linter(
-        "java",
-        "mvn",
-        f"""
-        copy=$(mktemp -d) && trap 'rm -rf "$copy"' EXIT
-        {FILES} | tar -c --null --ignore-failed-read -T - | tar -x -C "$copy"
-        cd "$copy" && {MAVEN} --fail-at-end -Dassembly.skipAssembly verify
-        """,
-    ),
     linter("shell", "shellcheck", r"git grep -lE '^#!.*\b(ba)?sh\b' | xargs shellcheck -x"),
     linter("python", "ruff", "ruff check --no-cache && ruff format --no-cache --diff"),
     linter(
@@ -102,14 +113,15 @@ CLIENTS = Job("clients", ["libraries/test-clients"], cores=4, needs=PYTHON)
 
 @dataclass
 class Tests:
+    mavens: dict[str, Job] = field(default_factory=dict)  # What VERIFY runs, by class.
+    preparations: list[Job] = field(default_factory=list)
     simulations: list[Job] = field(default_factory=list)
-    units: list[Job] = field(default_factory=list)
     real_time: list[Job] = field(default_factory=list)
 
 
 def find_tests() -> Tests:
     """Needs the build."""
-    tests = Tests(units=[CLASS_ARCHIVES], real_time=[AUDIT, CLIENTS])
+    tests = Tests(preparations=[CLASS_ARCHIVES], real_time=[AUDIT, CLIENTS])
     for module in modules.read(EFFECTIVE_POMS):
         for test_class in module.test_classes():
             java = module.java(test_class)
@@ -117,25 +129,33 @@ def find_tests() -> Tests:
             cores = next((n for pattern, n in REAL_TIME.items() if re.search(pattern, name)), 0)
             if test_class == SCENARIOS:
                 tests.real_time += scenarios(module)
-                tests.units.append(Job("scenario/upgrade-build", [*java, SCENARIOS, "build"]))
+                tests.preparations.append(
+                    Job("scenario/upgrade-build", [*java, SCENARIOS, "build"])
+                )
                 tests.real_time += charts(shlex.join([*java, SCENARIOS, "build"]))
+            elif not module.is_long(test_class):
+                tests.mavens[test_class] = junit(name, module, java, test_class)
             elif cores:
                 tests.real_time.append(junit(name, module, java, test_class, cores))
                 if NEWEST_POSTGRES and re.search(ON_NEWEST_POSTGRES, name):
                     path = f"PATH={NEWEST_POSTGRES}:{os.environ['PATH']}"
                     java = ["env", path, "ON_NEWEST_POSTGRES=true", *java]
                     tests.real_time.append(junit(f"{name}-newest", module, java, test_class, cores))
-            elif name.startswith("simulation/"):
-                tests.simulations.append(junit(name, module, for_seeds(name, java), test_class))
             elif test_class != MODEL_TEST:
-                tests.units.append(junit(name, module, java, test_class))
+                tests.simulations.append(junit(name, module, for_seeds(name, java), test_class))
     return tests
+
+
+def left_by_maven(tests: Tests) -> list[Job]:
+    """Maven stops at the first module that fails. Its reports say how far it came."""
+    reports = (OUT / VERIFY.name).glob("TEST-*.xml")
+    ran = {each.stem.removeprefix("TEST-").partition("$")[0] for each in reports}
+    return [job for test_class, job in tests.mavens.items() if test_class not in ran]
 
 
 def for_seeds(name: str, java: list[str]) -> list[str]:
     # The longest classes get a larger share, or they would end alone.
     priority = ["nice", "-n", "14"] if SECONDS.get(name, 0) > 170 else LAST
-    # With more threads, a search for a planted bug only runs more seeds in vain.
     threads = f"-XX:ActiveProcessorCount={min(8, len(CORES))}"
     return [*priority, *java, threads]
 
@@ -164,7 +184,8 @@ def junit(
 ) -> Job:
     console = "org.junit.platform.console.ConsoleLauncher execute --disable-banner"
     console += " --disable-ansi-colors --include-classname .* --select-class"
-    command = [*java, *console.split(), test_class, "--reports-dir", str(OUT / name)]
+    logs = [f"-Drangefence.keep-logs={OUT / name}/clusters", f"-Dscenarios.out={OUT / name}"]
+    command = [*java, *logs, *console.split(), test_class, "--reports-dir", str(OUT / name)]
     return Job(name, command, module.folder, cores)
 
 

@@ -3,6 +3,7 @@
 import os
 import re
 from dataclasses import dataclass
+from fnmatch import fnmatchcase
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -22,6 +23,12 @@ class Module:
             for file in sources.rglob("*.java")
             if is_test(file)
         )
+
+    def is_long(self, test_class: str) -> bool:
+        """Whether a plain `mvn verify` leaves it out."""
+        patterns = self.pom.findtext("{*}properties/{*}test.long", "").replace(",", " ").split()
+        path = test_class.replace(".", "/")
+        return any(fnmatchcase(path, each) for each in ["*IT", *patterns])
 
     def java(self, test_class: str) -> list[str]:
         """The command of a JVM for this test class, up to the main class."""

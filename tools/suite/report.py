@@ -3,6 +3,7 @@
 import textwrap
 from pathlib import Path
 
+from suite import evidence
 from suite.job import Outcome
 
 
@@ -30,6 +31,7 @@ def summary(outcomes: list[Outcome], phases: dict[str, float]) -> str:
     for each in failed:
         for failure in each.failures[:5]:
             lines += [f"--- {each.job.name}", textwrap.indent(failure, "    "), ""]
+        lines += [f"    {found}" for found in evidence.lines(each.log.parent)]
     for each in failed:
         lines += [line(each), f"    log: {each.log}"]
         lines += [f"    {failure.splitlines()[0]}" for failure in each.failures]

@@ -33,6 +33,12 @@ class OutcomesTest(unittest.TestCase):
         self.assertEqual(lines[-1], "1 passed, 2 failed, 1 skipped")
         self.assertEqual(lines[-5:-2], [f"    log: {outcome.log}", "    wrong", "    threw"])
 
+    def test_a_failure_shows_the_scenarios_report_and_the_end_of_each_log(self) -> None:
+        check = '{"claim": "quick", "ok": false, "evidence": "4 s", "examples": []}'
+        script = f"""echo '{{"checks": [{check}]}}' >report.json; seq 99 >cache-1.log; exit 1"""
+        words = report.summary([self.outcome(script)], {}).split()
+        self.assertIn("FAILED quick (4 s) cache-1.log: 88 89", " ".join(words))
+
     def test_an_excused_limit_that_was_missed_is_named(self) -> None:
         miss = "<testcase><skipped>Aborted: Missed limit: 4 s\nat a line</skipped></testcase>"
         outcome = self.outcome(f"echo '<a>{miss}</a>' >TEST-a.xml")

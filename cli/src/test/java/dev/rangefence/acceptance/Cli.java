@@ -20,6 +20,10 @@ import java.util.concurrent.TimeUnit;
 public record Cli(List<String> program, Map<String, String> environment, byte[] input) {
   public static final Path CHECKOUT = Path.of(System.getProperty("rangefence.checkout", ".."));
 
+  /** Where scenarios leave their reports and logs. */
+  static final Path SCENARIOS =
+      Path.of(System.getProperty("scenarios.out", CHECKOUT + "/cli/target/scenarios"));
+
   private static final int LIMIT_MINUTES = 10;
 
   /** What a run left behind. */

@@ -138,7 +138,7 @@ class ScenariosIT {
   /** Returns the lines of its report. */
   private static List<JsonNode> verify(Play play, String... flags) {
     String name = play.name();
-    Path out = Cli.CHECKOUT.resolve("cli/target/scenarios").resolve(play.title());
+    Path out = Cli.SCENARIOS.resolve(play.title());
     List<Object> words =
         new ArrayList<>(List.of("verify", name, "--short", "--seed", 1, "--json", "--out", out));
     words.addAll(List.of(flags));

@@ -25,7 +25,7 @@ class VerifyFrontIT {
   static Cli.Result verifyFront(String... flags) {
     Installed.require(LocalPostgres.available(), "PostgreSQL");
     Installed.require(Files.isExecutable(Path.of("/usr/sbin/pgbouncer")), "PgBouncer");
-    Path out = Cli.CHECKOUT.resolve("cli/target/scenarios/front-" + ProcessHandle.current().pid());
+    Path out = Cli.SCENARIOS.resolve("front");
     List<Object> words =
         new ArrayList<>(List.of("verify", "front", "--short", "--seed", 1, "--out", out));
     words.addAll(List.of(flags));

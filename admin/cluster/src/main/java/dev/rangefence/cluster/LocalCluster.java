@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class LocalCluster implements AutoCloseable {
+  /** A system property: the folder in which temporary clusters leave their nodes' logs. */
+  public static final String KEEP_LOGS = "rangefence.keep-logs";
+
   /** Ports that a cluster keeps free after its own, for nodes that are added later. */
   private static final int SPARE_PORTS = 45;
 
@@ -446,9 +449,21 @@ public final class LocalCluster implements AutoCloseable {
     }
     if (temporary != null) {
       FolderProcess.killAll(allProcesses());
+      keepLogs();
       Reaper.remove(folder);
       temporary.reaper().destroyForcibly();
       temporary.ports().close();
+    }
+  }
+
+  private void keepLogs() {
+    String target = System.getProperty(KEEP_LOGS);
+    try {
+      if (target != null) {
+        saveLogs(Path.of(target).resolve(folder.getFileName()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
