@@ -14,6 +14,9 @@ from suite import catalog, job, report
 from suite.job import CORES, Job, Outcome
 from suite.lanes import run_in_lanes
 
+# Maven builds one module after another, and cannot fill more cores than these.
+MAVENS_CORES, SPARE_CORES = (CORES[:12], CORES[12:]) if len(CORES) >= 16 else (CORES, [])
+
 
 class Run:
     def __init__(self, pattern: str) -> None:
@@ -23,28 +26,34 @@ class Run:
         self.began = time.monotonic()
 
     def everything(self, is_built: bool) -> None:
-        verify = self.start([catalog.VERIFY], 1)
+        verify = self.start([catalog.VERIFY], 1, MAVENS_CORES)
         pending = self.start(catalog.BESIDE_THE_BUILD, len(catalog.BESIDE_THE_BUILD))
         is_built = is_built or not self.one(catalog.BUILD, []).failures
         tests = catalog.find_tests() if is_built else catalog.Tests()
         self.end_phase("the build")
 
         at_a_time = max(1, len(CORES) // 4)
-        pending += self.start(tests.preparations, at_a_time)
-        pending += self.start(tests.simulations, at_a_time)
+        pending += self.start(tests.computing, at_a_time)
+        for archives in self.chosen([catalog.CLASS_ARCHIVES] if is_built else []):
+            self.one(archives, [])
+        real_time = self.chosen(tests.real_time)
+        calm = [each for each in real_time if SPARE_CORES and re.search(catalog.CALM, each.name)]
+        run_in_lanes(calm, SPARE_CORES or CORES, self.one)
         if not verify or verify[0].result().failures:
             pending += self.start([catalog.JAVA_LINTERS], 1)
         pending += self.start(catalog.left_by_maven(tests), at_a_time)
         for each in pending:
             each.result()
-        self.end_phase("mvn verify, linters, models and seeds")
+        self.end_phase("mvn verify, linters, models, seeds and tests with no fault")
 
-        run_in_lanes(self.chosen(tests.real_time), CORES, self.one)
+        run_in_lanes([each for each in real_time if each not in calm], CORES, self.one)
         self.end_phase("tests and scenarios in real time")
 
-    def start(self, jobs: list[Job], at_a_time: int) -> list[Future[Outcome]]:
+    def start(
+        self, jobs: list[Job], at_a_time: int, lane: list[int] | None = None
+    ) -> list[Future[Outcome]]:
         threads = ThreadPoolExecutor(at_a_time)
-        return [threads.submit(self.one, each, []) for each in self.chosen(jobs)]
+        return [threads.submit(self.one, each, lane or []) for each in self.chosen(jobs)]
 
     def chosen(self, jobs: list[Job]) -> list[Job]:
         return catalog.longest_first([each for each in jobs if self.pattern.search(each.name)])

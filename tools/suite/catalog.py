@@ -26,6 +26,13 @@ REAL_TIME = {
     r"^raft/|^postgres/|^front/": 2,  # They mostly wait.
 }
 
+# These cause no fault and keep no cluster under load, so they need not wait for a quiet machine.
+CALM = (
+    r"\.(Archive|BadInput|ClosedCluster|Compression|Frameworks|Fuzz|GatewayTls|GatewayTransactions"
+    r"|HalfRestored|JavaClient|LinkedClusterId|LinkedLog|MovingIn|OvertakenImport|PlainWrites"
+    r"|Security|SharedJobs|StoreFromEnvironment|Tutorial|WholeJob)IT$|^clients$"
+)
+
 # These run a second time, with the programs in this folder first on the PATH.
 ON_NEWEST_POSTGRES = r"^front/|\.VerifyFrontIT$"
 NEWEST_POSTGRES = os.environ.get("NEWEST_POSTGRES")
@@ -35,7 +42,8 @@ SCENARIOS = "dev.rangefence.acceptance.ScenariosIT"
 # The job "models" does its work, and need not wait for the build.
 MODEL_TEST = "dev.rangefence.acceptance.ModelTest"
 
-# What fills every core yields to the other unit tests, of which some have real threads and sockets.
+# What fills every core yields to the tests that have real threads and sockets.
+SOON = ["nice", "-n", "14"]
 LAST = ["nice", "-n", "19"]
 
 # One with the packages that .ci/run lists. The jobs for the clients and the chart need it.
@@ -114,14 +122,13 @@ CLIENTS = Job("clients", ["libraries/test-clients"], cores=4, needs=PYTHON)
 @dataclass
 class Tests:
     mavens: dict[str, Job] = field(default_factory=dict)  # What VERIFY runs, by class.
-    preparations: list[Job] = field(default_factory=list)
-    simulations: list[Job] = field(default_factory=list)
+    computing: list[Job] = field(default_factory=list)
     real_time: list[Job] = field(default_factory=list)
 
 
 def find_tests() -> Tests:
     """Needs the build."""
-    tests = Tests(preparations=[CLASS_ARCHIVES], real_time=[AUDIT, CLIENTS])
+    tests = Tests(real_time=[AUDIT, CLIENTS])
     for module in modules.read(EFFECTIVE_POMS):
         for test_class in module.test_classes():
             java = module.java(test_class)
@@ -129,10 +136,9 @@ def find_tests() -> Tests:
             cores = next((n for pattern, n in REAL_TIME.items() if re.search(pattern, name)), 0)
             if test_class == SCENARIOS:
                 tests.real_time += scenarios(module)
-                tests.preparations.append(
-                    Job("scenario/upgrade-build", [*java, SCENARIOS, "build"])
-                )
-                tests.real_time += charts(shlex.join([*java, SCENARIOS, "build"]))
+                build = [*java, SCENARIOS, "build"]
+                tests.computing.append(Job("scenario/upgrade-build", [*SOON, *build]))
+                tests.real_time += charts(shlex.join(build))
             elif not module.is_long(test_class):
                 tests.mavens[test_class] = junit(name, module, java, test_class)
             elif cores:
@@ -142,7 +148,8 @@ def find_tests() -> Tests:
                     java = ["env", path, "ON_NEWEST_POSTGRES=true", *java]
                     tests.real_time.append(junit(f"{name}-newest", module, java, test_class, cores))
             elif test_class != MODEL_TEST:
-                tests.simulations.append(junit(name, module, for_seeds(name, java), test_class))
+                java = for_seeds(name, java, module.plants_bugs(test_class))
+                tests.computing.append(junit(name, module, java, test_class))
     return tests
 
 
@@ -153,11 +160,13 @@ def left_by_maven(tests: Tests) -> list[Job]:
     return [job for test_class, job in tests.mavens.items() if test_class not in ran]
 
 
-def for_seeds(name: str, java: list[str]) -> list[str]:
+def for_seeds(name: str, java: list[str], plants_bugs: bool) -> list[str]:
     # The longest classes get a larger share, or they would end alone.
-    priority = ["nice", "-n", "14"] if SECONDS.get(name, 0) > 170 else LAST
+    priority = SOON if SECONDS.get(name, 0) > 170 else LAST
     threads = f"-XX:ActiveProcessorCount={min(8, len(CORES))}"
-    return [*priority, *java, threads]
+    # Each planted bug has its own copy of the classes, which runs too briefly to repay optimizing.
+    compiler = ["-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=1g"] if plants_bugs else []
+    return [*priority, *java, threads, *compiler]
 
 
 def scenarios(module: modules.Module) -> list[Job]:

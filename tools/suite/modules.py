@@ -30,6 +30,10 @@ class Module:
         path = test_class.replace(".", "/")
         return any(fnmatchcase(path, each) for each in ["*IT", *patterns])
 
+    def plants_bugs(self, test_class: str) -> bool:
+        source = self.folder / "src/test/java" / f"{test_class.replace('.', '/')}.java"
+        return "Mutant" in source.read_text()
+
     def java(self, test_class: str) -> list[str]:
         """The command of a JVM for this test class, up to the main class."""
         plugin = "failsafe" if test_class.endswith("IT") else "surefire"
@@ -41,12 +45,14 @@ class Module:
         ]
         target = self.folder / "target"
         libraries = (target / "test-classpath").read_text().strip()
+        # With the command's jar first, a cluster's nodes start as installed ones do, and sooner.
+        command = f"{target}/lib/rangefence.jar:" if plugin == "failsafe" else ""
         return [
             os.environ["JAVA_HOME"] + "/bin/java",
             "-ea",
             *self.pom.findtext(settings + "/{*}argLine", "").split(),
             *(each.replace("${surefire.forkNumber}", test_class) for each in properties),
-            f"--class-path={target}/test-classes:{target}/classes:{libraries}",
+            f"--class-path={command}{target}/test-classes:{target}/classes:{libraries}",
         ]
 
 
