@@ -15,7 +15,7 @@
     <!-- Each takes a minute of CPU or more. -->
     <test.long>
       **/ColdKeysTest, **/DatabaseDisastersTest, **/DiskDisastersTest, **/FanOutTest,
-      **/FrontedTablesTest, **/FullHeapTest, **/LateWritesTest, **/LoadsTest, **/OverloadTrialTest,
+      **/FrontedTablesTest, **/FullHeapTest, **/HotKeysTest, **/LateWritesTest, **/LoadsTest, **/OverloadTrialTest,
       **/PlantedBugsTest, **/SimulationTest, **/SnapshotStoriesTest, **/SteadyStateTest,
       **/WriteStoriesTest
     </test.long>

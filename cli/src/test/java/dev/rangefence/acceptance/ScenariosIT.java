@@ -38,24 +38,42 @@ class ScenariosIT {
   /** The commit from which {@code upgrade} starts. Each release puts the one before it here. */
   private static final String LAST_RELEASE = "a18392f2";
 
+  /** Mixed releases, overloaded. Every answer must be right, but reads may fail: a known issue. */
+  private static final Play STARVED_UPGRADE = new Play("upgrade", false, USUAL_CORES);
+
+  private static final String MISSED_WHEN_STARVED =
+      "no range is out for .*|no read .*fails|no lease runs out|the gateway serves .*";
+
   private static final String OWNER_CRASH = "owner-crash";
   private static final String FIRST_KILL = "cold: kill \\S+: writes resume within ";
-  private static final String EXPECTED_TO_FAIL_AT_TIMES = FIRST_KILL + "3 s";
 
-  private record Play(String name, boolean onPostgres) {
+  private record Play(String name, boolean onPostgres, int cores) {
+    Play(String name, boolean onPostgres) {
+      this(name, onPostgres, OTHER_CORES.getOrDefault(name, USUAL_CORES));
+    }
+
     static Stream<Play> all() {
-      return Stream.concat(
-          StreamSupport.stream(new Scenarios().spliterator(), false)
-              .map(name -> new Play(name, false)),
-          ON_POSTGRES.stream().map(name -> new Play(name, true)));
+      return Stream.of(
+              StreamSupport.stream(new Scenarios().spliterator(), false)
+                  .map(name -> new Play(name, false)),
+              ON_POSTGRES.stream().map(name -> new Play(name, true)),
+              Stream.of(STARVED_UPGRADE))
+          .flatMap(plays -> plays);
     }
 
     String title() {
+      if (equals(STARVED_UPGRADE)) {
+        return name + "-starved";
+      }
       return onPostgres ? name + "-on-postgres" : name;
     }
 
-    int cores() {
-      return OTHER_CORES.getOrDefault(name, USUAL_CORES);
+    /** Whether a known issue explains that this claim is false in some runs. */
+    boolean excuses(JsonNode finding) {
+      if (equals(STARVED_UPGRADE)) {
+        return claimOf(finding).matches(MISSED_WHEN_STARVED);
+      }
+      return name.equals(OWNER_CRASH) && claimOf(finding).matches(FIRST_KILL + "3 s");
     }
   }
 
@@ -79,7 +97,7 @@ class ScenariosIT {
   }
 
   private Stream<DynamicTest> testsOf(Play play) {
-    if (!play.name().equals(OWNER_CRASH)) {
+    if (!play.name().equals(OWNER_CRASH) && !play.equals(STARVED_UPGRADE)) {
       return Stream.of(dynamicTest(play.title(), () -> verifyOnItsStore(play)));
     }
     List<JsonNode> findings = new ArrayList<>();
@@ -88,16 +106,13 @@ class ScenariosIT {
             play.title(),
             () -> {
               findings.addAll(verifyOnItsStore(play));
-              only(findings, FIRST_KILL + "8 s");
+              if (play.name().equals(OWNER_CRASH)) {
+                assertThat(findings)
+                    .filteredOn(each -> claimOf(each).matches(FIRST_KILL + "8 s"))
+                    .hasSize(1);
+              }
             }),
-        dynamicTest(play.title() + ", known issue", () -> showKnownIssue(findings)));
-  }
-
-  private static JsonNode only(List<JsonNode> findings, String reserved) {
-    List<JsonNode> found =
-        findings.stream().filter(finding -> claimOf(finding).matches(reserved)).toList();
-    assertThat(found).as(reserved).hasSize(1);
-    return found.getFirst();
+        dynamicTest(play.title() + ", known issue", () -> showKnownIssue(play, findings)));
   }
 
   private static String claimOf(JsonNode finding) {
@@ -108,10 +123,15 @@ class ScenariosIT {
    * Like a test that is expected to fail, it ends as aborted when it does, and {@code bin/test-all}
    * names the miss. The mark itself would fail each run that meets the limit.
    */
-  private static void showKnownIssue(List<JsonNode> findings) {
-    JsonNode finding = only(findings, EXPECTED_TO_FAIL_AT_TIMES);
-    if (!finding.get("ok").asBoolean()) {
-      abort("Missed limit: " + claimOf(finding) + ", but took " + finding.get("evidence").asText());
+  private static void showKnownIssue(Play play, List<JsonNode> findings) {
+    assertThat(findings).anyMatch(play::excuses);
+    List<String> misses =
+        findings.stream()
+            .filter(finding -> play.excuses(finding) && !finding.get("ok").asBoolean())
+            .map(miss -> claimOf(miss) + " (" + miss.get("evidence").asText() + ")")
+            .toList();
+    if (!misses.isEmpty()) {
+      abort("Missed limit: " + String.join("; ", misses));
     }
   }
 
@@ -159,8 +179,7 @@ class ScenariosIT {
         findings.stream().filter(finding -> !finding.get("ok").asBoolean()).toList();
     assertThat(failed)
         .as("what failed; the timeline and the logs are in %s", out)
-        .allMatch(finding ->
-            name.equals(OWNER_CRASH) && claimOf(finding).matches(EXPECTED_TO_FAIL_AT_TIMES));
+        .allMatch(play::excuses);
     result.exits(failed.isEmpty() ? 0 : 1);
     assertThat(report.get("ok").asBoolean()).isEqualTo(failed.isEmpty());
     assertThat(report.get("promises")).hasSize(5);

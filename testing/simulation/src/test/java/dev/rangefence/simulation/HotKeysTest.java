@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HotKeysTest {
   private static final int SEEDS = 10;
@@ -42,6 +43,16 @@ class HotKeysTest {
     }
     assertThat(meanError).isBetween(-0.2, 0.2);
     assertThat(Math.sqrt(meanSquaredError)).isLessThan(0.35);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a client sends ten samples a second, so about one estimate in ten is further off",
+      withExceptions = AssertionError.class)
+  void everyEstimateOfReadsThatCopiesAnswerIsWithin35Percent() throws IOException {
+    for (int seed = 1; seed <= 10 * SEEDS; seed++) {
+      assertThat(estimateOfReadsFromCopies(seed)).isCloseTo(50_000, withinPercentage(35));
+    }
   }
 
   /** Also checks the run's other rates. */
