@@ -111,9 +111,10 @@ def under_contention(ops, events):
     reads = [read for read in whole_reads(ops) if read[0].door == "contended"]
     lifetimes = instants.lifetimes(ops)
     repeated = counted(events)["contended reads with further rounds"]
-    return (f"{len(reads)} reads, {repeated} with further rounds",
+    paused = counted(events)["paused writes"]
+    return (f"{len(reads)} reads, {repeated} with further rounds, {paused} paused writes",
             [read for read in reads if instants.spans_two_instants(read, lifetimes)]
-            + ([] if repeated else ["not exercised"]))
+            + ([] if repeated and paused else ["not exercised"]))
 
 
 def backups_of_one_instant(ops, _):

@@ -15,12 +15,15 @@ final class CacheMeters {
 
   static void register(Cache cache, CacheSettings settings, MeterRegistry meters) {
     for (Count count : Count.values()) {
-      String name = PREFIX + count.name().toLowerCase(Locale.ROOT).replace('_', '.');
-      forget(name, meters);
-      FunctionCounter.builder(name, cache, each -> each.count(count))
-          .description(helpFor(count))
-          .register(meters);
+      String name = count.name().toLowerCase(Locale.ROOT).replace('_', '.');
+      counter(name, helpFor(count), cache, each -> each.count(count), meters);
     }
+    counter(
+        "paused.writes",
+        "Times that a write waited, so that a snapshot could finish",
+        cache,
+        each -> each.shared().pauses().waits(),
+        meters);
     gauge("entries", "Keys in memory", cache, each -> each.shared().entries().count(), meters);
     gauge(
         "memory.bytes",
@@ -46,6 +49,12 @@ final class CacheMeters {
         cache,
         each -> each.frontProblem().isPresent() ? 1 : 0,
         meters);
+  }
+
+  private static void counter(
+      String name, String help, Cache cache, ToDoubleFunction<Cache> value, MeterRegistry meters) {
+    forget(PREFIX + name, meters);
+    FunctionCounter.builder(PREFIX + name, cache, value).description(help).register(meters);
   }
 
   private static void gauge(

@@ -102,6 +102,7 @@ public final class WritePauses {
   private final Map<Place, Map<Predicate<Key>, Gate>> gates = new HashMap<>();
   private volatile boolean any;
   private long lastNumber;
+  private long waits;
 
   /**
    * Says whether a write must wait for the writers' turn. If so, {@code goOn} is then run on {@code
@@ -128,7 +129,13 @@ public final class WritePauses {
             waitAt(gate, stage, loop, pass);
           }
         });
+    waits += closedGates[0] > 0 ? 1 : 0;
     return closedGates[0] > 0;
+  }
+
+  /** How often a write has waited. */
+  public synchronized long waits() {
+    return waits;
   }
 
   private void waitAt(Gate gate, Stage stage, Loop loop, Runnable pass) {
