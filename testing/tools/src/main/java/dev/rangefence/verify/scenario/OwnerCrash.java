@@ -90,13 +90,7 @@ final class OwnerCrash implements Scenario {
 
     RecentOperations reads = RecentOperations.since(run.recorder(), startNanos).reads().of(keys);
     String what = owner + " cut from " + String.join(" and ", roles) + ": ";
-    run.expectWithin(
-        what + "no read takes over 1 s",
-        Duration.ofSeconds(1),
-        reads.operations().stream()
-            .mapToLong(read -> read.endNanos() - read.startNanos())
-            .max()
-            .orElseThrow());
+    run.expectWithin(what + "no read takes over 1 s", Duration.ofSeconds(1), reads.longestNanos());
     run.expect(what + "no read fails", reads.failures() == 0, reads.failures() + " failed");
   }
 

@@ -45,6 +45,13 @@ public record RecentOperations(long fromNanos, List<Operation> operations) {
         .toList();
   }
 
+  public long longestNanos() {
+    return operations.stream()
+        .mapToLong(each -> each.endNanos() - each.startNanos())
+        .max()
+        .orElse(0);
+  }
+
   public long failures() {
     return operations.stream().filter(operation -> !operation.wasAnswered()).count();
   }

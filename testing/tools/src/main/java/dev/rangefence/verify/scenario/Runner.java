@@ -119,6 +119,9 @@ public final class Runner {
           run.cluster().up();
         });
     load.stop();
+    run.figure(
+        "longest_read_ms",
+        RecentOperations.since(run.recorder(), 0).reads().longestNanos() / 1_000_000);
     Audit.by(load.clients().getFirst());
     run.figure("reads_from_leased_copies", load.total(ClientStats::local));
     run.figure("reads_revalidated", load.total(ClientStats::revalidated));
