@@ -23,6 +23,24 @@ class TakeoverTest extends Story {
     cluster.runUntil(this::takenOver, QUICKLY);
   }
 
+  /** 260 ms are the margin for drifting clocks. The owner's renewals meet ten phases of a tick. */
+  @Test
+  void aTakeoverFollowsTheEndOfTheLeaseAtOnceAndWaitsForNoTick(@TempDir Path disk) {
+    for (int phase = 0; phase < 10; phase++) {
+      cluster = new ControlPlane(1, disk.resolve("" + phase), settings().withSharder(false), 3);
+      Owner owner = cluster.ownerAt(POSITION);
+      owner.process.pause();
+      cluster.runFor(Duration.ofMillis(200 + 5 * phase));
+      owner.process.resume();
+      cluster.runFor(seconds(2));
+
+      owner.process.crash();
+      Duration limit = Duration.ofMillis(280).plusNanos(owner.agent.lease().nanosLeft());
+
+      cluster.runUntil(() -> cluster.takesWrites(POSITION), limit);
+    }
+  }
+
   @Test
   void alsoIfOtherServersHaveJustBeenLate() {
     List.of(b, c).forEach(owner -> owner.process.pause());
@@ -49,10 +67,11 @@ class TakeoverTest extends Story {
   }
 
   private void assertWritesResumeWithinThreeSeconds(Duration longestDelay, Path disk) {
-    for (int phase = 0; phase < 10; phase++) {
-      cluster = new ControlPlane(1, disk.resolve("" + phase), settings().withSharder(false), 3);
+    for (int run = 0; run < 50; run++) {
+      cluster =
+          new ControlPlane(1 + run / 10, disk.resolve("" + run), settings().withSharder(false), 3);
       cluster.world.wires().delay("*", "*", longestDelay);
-      cluster.runFor(seconds(2 + phase / 20.0));
+      cluster.runFor(seconds(2 + run % 10 / 20.0));
       assertThat(ControlPlane.WATCHED).allMatch(cluster::takesWrites);
 
       cluster.ownerAt(POSITION).process.crash();

@@ -62,7 +62,7 @@ final class Leases {
     state.holders().forEach(this::admit);
     this.anyHeardNanos = clock.nanos();
     this.lastJoinNanos = clock.nanos();
-    leaderTerm.every(CHECK_PAUSE, this::check);
+    leaderTerm.every(CHECK_PAUSE, this::checkNowAndAtTheNextDeadline);
   }
 
   @Nullable ServerRecord get(long lease) {
@@ -228,6 +228,17 @@ final class Leases {
 
   private boolean isRestarted(ServerRecord server) {
     return !server.equals(newestNamed(server.name()));
+  }
+
+  /** A dead server's ranges take no writes until its expiry, so that must not wait for a tick. */
+  private void checkNowAndAtTheNextDeadline() {
+    check();
+    long now = clock.nanos();
+    all().stream()
+        .mapToLong(server -> server.deadlineNanos - now)
+        .filter(leftNanos -> leftNanos > 0 && leftNanos < CHECK_PAUSE.toNanos())
+        .min()
+        .ifPresent(leftNanos -> leaderTerm.after(Duration.ofNanos(leftNanos), this::check));
   }
 
   private void check() {
