@@ -29,5 +29,5 @@ RocksDB publishes a jar for x86-64 alone, but none for ARM, so the build repacks
 
 ## What went wrong
 
-After the move Maven chose commons-io 2.20 for the command, while the servers' manifest named 2.22. The JVM passes over a missing jar in silence. A checkout hid it, since it still had the older build's jar, and we saw it only by reading the generated notices.
+After the move Maven chose commons-io 2.20 for the command, while the servers' manifest named 2.22. The JVM passes over a missing jar in silence. We saw it only by reading the generated notices.
 The version is now fixed for all modules, and `ArchiveIT` checks that each jar which a manifest names is in the archive.
