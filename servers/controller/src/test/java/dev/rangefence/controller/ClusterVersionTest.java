@@ -87,14 +87,14 @@ class ClusterVersionTest extends Story {
   }
 
   @Test
-  void aRecoveryRaisesItIfTheClusterFrontsTables() {
+  void aRecoveryRaisesItToTheVersionThatFrontedTablesProve() {
     Version version = Version.of(cluster.storage.guard(Fronted.RESERVATION.position()), 1);
     Store store = cluster.storage.open(a.process.loop());
     cluster.await(
         a.process.call(() -> store.write(Write.of(Fronted.RESERVATION, version, Bytes.EMPTY))));
     rebuildTheControllers();
 
-    assertThat(cluster.await(cluster.admin.clusterVersion())).isEqualTo(CURRENT);
+    assertThat(cluster.await(cluster.admin.clusterVersion())).isEqualTo(ClusterVersion.V0_4);
   }
 
   private Owner restart(Owner owner, ClusterVersion release) {
