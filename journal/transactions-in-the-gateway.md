@@ -1,5 +1,7 @@
 # Transactions in the gateway
 
+**Outdated in 0.5.0,** where [transactions only read](transactions-only-read.md).
+
 ## The problem
 
 redis-py's `pipeline()` sends `MULTI` by default, so the most common Python code failed outright. And batches were of no use to anyone outside Java.

@@ -1,5 +1,7 @@
 # A fronted key always exists
 
+**Fixed in 0.5.0:** such a key is [absent in every interface](../the-obvious-check.md). The rest describes 0.4.1.
+
 An independent test noticed that a key with no rows has the value `[]`, and so is found. `EXISTS`, and the checks of the tutorial and of both clients' READMEs, would allow everybody once they were pointed at fronted keys.
 
 The gateway now refuses `EXISTS` if any answer has a fronted version, also inside `MULTI`. It goes by the version, since `sql/` is an ordinary prefix in a cluster that fronts nothing.

@@ -1,5 +1,7 @@
 # A restart of the gateway let a transaction commit without its `WATCH`
 
+**Ended in 0.5.0,** where [transactions only read](../transactions-only-read.md).
+
 **Outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md). The tests of those guesses [are gone too](../the-56-tests-that-were-expected-to-fail.md), and `PlainWriteHazardsTest` shows what is open.
 
 Found by a model that tried the product as a user's report. Release 0.3.0 fixed it for a restart at the same address, and [a second attempt](#the-second-attempt-marks-in-the-cluster) for most other cases.

@@ -1,5 +1,7 @@
 # Transactions were refused on a healthy cluster
 
+**Ended in 0.5.0,** where [transactions only read](../transactions-only-read.md).
+
 **Partly outdated in 0.4.0,** which has no guesses about resends and no marks: see [why](../writes-carry-their-conditions.md).
 
 The first two were found by a model that tested the gateway, and the last by a user's report.

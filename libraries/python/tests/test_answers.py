@@ -43,7 +43,7 @@ async def yields_no_later(_view: Reader) -> AsyncIterator[bool]:
     "check",
     [
         denies_later,
-        lambda view: denies_later(view),  # noqa: PLW0108
+        lambda view: denies_later(view),
         yields_no,
         yields_no_later,
         lambda view: filter(None, map(view.get, ["none"])),
