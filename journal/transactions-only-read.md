@@ -15,13 +15,19 @@ Five expected failures ended: three lost watches, a resent transaction, and the 
 
 A refused `WATCH` leaves no trace on its connection. It used to fail the next `EXEC`, which was only needed while that could write. `UNWATCH` still answers `OK`, because pools send it.
 
-## What stays open
+## Spring
 
 Spring's managed transactions [hear no reply after that to `MULTI`](bugs/restart-loses-a-watch.md#why-no-server-can-help-spring), and at that point a transaction that will write looks like one that will read.
-We wanted to open `MULTI` to everybody, now that it only reads. Spring on Lettuce would then have lost its writes in silence on a default gateway, where it gets an exception today. So a user who may write still needs `plain-writes` for `MULTI`.
-With that setting, such a transaction now always fails in silence, where before it did so only across tags. The changelog has the step.
+So deleting writes made Spring worse. Our first version left its script failing in both halves: a managed revocation returned normally and changed nothing, which before happened only across tags. And after a restart, Lettuce sent a transaction's second `SET` alone, having seen no error for the first.
 
-A program that writes inside `MULTI` despite the errors, and is cut off there, sends the rest as plain writes. Both cases are expected failures in `PlainWriteHazardsTest`.
+| Option | Verdict |
+|---|---|
+| Refuse `MULTI` to everybody who may write | Exact, but without TLS that is everybody, so no `MULTI` would be left |
+| Refuse it unless `plain-writes` names the user, as 0.4.1 did | It spares only those whose `SET` never works anyway, and fails redis-py's `pipeline()` of reads on a default gateway |
+| Take a `MULTI` only if its `EXEC` has already arrived | The network would decide, and `redis-cli` would always fail |
+| **Refuse it to a writer whose library says that it is Lettuce** | Chosen. It is Spring's default, and the one library that we know to wait for that reply and for no other. A wrong guess costs an error, and never a wrong answer |
+
+Spring on Jedis reads no reply at all, and Lettuce before 6.3 does not give its name. And any program that writes inside `MULTI` despite the errors, and is cut off there, sends the rest as plain writes. These are expected failures in `PlainWriteHazardsTest`.
 
 ## A resent `RF.CAS`
 
@@ -39,4 +45,4 @@ It is now an assumption that a write is sent once. The Java, Python and Node cli
 
 ## The scripts that showed it
 
-Three scripts drove ioredis, node-redis, redis-py and Spring. Each stopped at the refused `WATCH` or write, or counted it as a fault, so we adapted copies that carry on after the error and check the same keys.
+Three scripts drove ioredis, node-redis, redis-py and Spring. That of Spring runs unchanged. We adapted copies of the others: one carries on after the refused `WATCH` and checks the same keys, and the pool's next transaction in the other reads where it wrote.

@@ -137,8 +137,18 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail("Spring reads only MULTI's reply, so its refused writes go unseen")
+  void aTransactionThatChangesNothingSaysSoWhereSpringOnLettuceLooks() {
+    revoker.ask("CLIENT SETINFO lib-name Lettuce(spring-data-redis_v4.0.0)");
+    assertToldAtMultiOrRevoked();
+  }
+
+  @Test
+  @ExpectedToFail("Spring on another library, or an old Lettuce, does not see its writes refused")
   void aTransactionThatChangesNothingSaysSoWhereSpringLooks() {
+    assertToldAtMultiOrRevoked();
+  }
+
+  private void assertToldAtMultiOrRevoked() {
     boolean told = revoker.ask("MULTI").startsWith("-");
     revoker.ask("SET acl:alice none", "SET acl:bob none", "EXEC");
 

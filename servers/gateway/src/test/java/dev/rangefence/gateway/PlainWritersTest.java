@@ -40,11 +40,17 @@ class PlainWritersTest {
   @Test
   void nothingBehindARefusedMultiRunsAlone() {
     String grant = "RF.CAS k " + strict.versionOf("k") + " v";
+    strict.ask("CLIENT SETINFO lib-name Lettuce");
 
     assertThat(strict.ask("MULTI", grant, "EXEC"))
-        .matches("-REFUSED[^|]+RF.BATCH[^|]+\\|-ERR[^|]+\\|-EXECABORT.*");
+        .matches("-ERR[^|]+RF.BATCH[^|]+\\|-ERR[^|]+\\|-EXECABORT.*");
     assertThat(strict.client.table).isEmpty();
     assertThat(strict.ask(grant)).startsWith("$");
+  }
+
+  @Test
+  void aTransactionThatReadsNeedsNoSetting() {
+    assertThat(strict.ask("MULTI", "GET k", "EXEC")).isEqualTo("+OK|+QUEUED|*1|$-1|");
   }
 
   @Test
@@ -58,7 +64,9 @@ class PlainWritersTest {
 
   @Test
   void aUserWhoCannotWriteMayReadInATransactionButNeverWritesInIt() {
-    assertThat(named.ask("AUTH reader x", "MULTI", "GET k", "EXEC")).endsWith("*1|$-1|");
+    assertThat(
+            named.ask("AUTH reader x", "CLIENT SETINFO lib-name Lettuce", "MULTI", "GET k", "EXEC"))
+        .endsWith("*1|$-1|");
 
     String grant = "RF.CAS k " + named.versionOf("k") + " v";
     named.ask("MULTI");
