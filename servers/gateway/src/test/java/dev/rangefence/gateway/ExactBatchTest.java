@@ -28,6 +28,14 @@ class ExactBatchTest {
   }
 
   @Test
+  void aResentWriteThatWasAppliedIsNotToldThatItNeverWas() {
+    String write = "RF.CAS k " + rig.versionOf("k") + " v";
+    rig.ask(write);
+
+    assertThat(other.ask(write)).matches("-CONFLICT .*earlier copy .* may have been applied.*");
+  }
+
+  @Test
   void aBatchAppliesWholeAndOnce() {
     other.ask("MSET {t}old v {t}guard v");
     String rename =
