@@ -116,7 +116,7 @@ class ScenariosIT {
   }
 
   private static String claimOf(JsonNode finding) {
-    return finding.get("reserved").asText();
+    return finding.get("claim").asText();
   }
 
   /**
