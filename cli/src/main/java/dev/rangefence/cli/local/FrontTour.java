@@ -5,7 +5,6 @@ import static dev.rangefence.cli.local.Tour.say;
 import static dev.rangefence.cli.local.Tour.scene;
 
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.client.Versioned;
 import dev.rangefence.cluster.ApplicationDatabase;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
@@ -51,8 +50,7 @@ record FrontTour(ApplicationDatabase database, RangefenceClient application) {
   }
 
   private String read(String privilege) {
-    Versioned answer = application.get(ACL);
-    String rows = answer.found() ? answer.value().toUtf8() : "nothing";
+    String rows = application.get(ACL).value().toUtf8();
     check(
         rows.equals("[{\"grantee\":\"alice\",\"privilege\":\"" + privilege + "\"}]"),
         "the application read " + rows);
