@@ -32,8 +32,9 @@ So the table has the 13 steps that the server itself takes, each with the one st
 | claim | A write's place in line | A range's *deed*, a replica's *bid*, placement's `Inventory`, `ReservedPorts` |
 | backup | A copy of the data | An owner's *deputy* |
 
-A script did it, by word and by file, and left string literals alone. It was wrong about ten times. The compiler caught most of those, and reading the changed comments caught the rest, such as "Points the handshake as done".
-Two slipped through for a quarter of an hour: values that lie "in deputies", and a model's comment that named a switch which its code lacked.
+A script did it, by word and by file, and was meant to leave string literals alone. It was wrong about ten times. The compiler caught most of those, and reading the changed comments caught the rest, such as "Points the handshake as done".
+Three slipped through: values that lie "in deputies", a model's comment that named a switch which its code lacked, and a test's string that named a field of a report, which broke two scenarios.
+We then compared every string literal before and after, and found no other.
 
 ## How we know that nothing changed
 
