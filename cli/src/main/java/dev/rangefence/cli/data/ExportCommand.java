@@ -1,5 +1,18 @@
 package dev.rangefence.cli.data;
 
+import dev.rangefence.cli.common.LostTablets;
+import dev.rangefence.cluster.ClusterAccess;
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.control.admin.ClusterStatus;
+import dev.rangefence.core.Address;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.store.backup.ClusterView;
+import dev.rangefence.store.directory.StorageOverview;
+import dev.rangefence.store.directory.StorageAdminException;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import java.util.concurrent.CompletionException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.ClosedCluster;
 import dev.rangefence.cli.common.FileFailures;
@@ -25,10 +38,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A file gets its name only once it is whole, and its ends are marked in case it is cut later. */
-@Command(name = "export", description = "Write every key to a JSON Lines file.")
+/**
+ * Writes one view of storage (K1). A file gets its name only once it is whole, and its ends are
+ * marked in case it is cut later. If the view is lost, a file starts over from a new instant. A
+ * stream cannot take back its lines, so it ends without its last mark.
+ */
+@Command(name = "export", description = "Write every key, as of one instant, to a JSON Lines file.")
 public final class ExportCommand extends TargetedCommand {
   private static final int MAX_LINKS = 40;
+  private static final Duration PAUSE = Duration.ofMillis(250);
 
   @Parameters(
       paramLabel = "FILE",
@@ -41,13 +59,16 @@ public final class ExportCommand extends TargetedCommand {
       names = "--timeout",
       paramLabel = "TIME",
       defaultValue = "30s",
-      description = "How long to try each page of keys (default: ${DEFAULT-VALUE}).")
+      description = "How long to try while storage does not answer (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
   @Option(
       names = "--without-missing",
       description = "Leave out storage groups that have no leader. Import then needs --partial.")
   private boolean withoutMissing;
+
+  /** The lines from the latest view. */
+  private long written;
 
   @Override
   protected void run() throws IOException {
@@ -60,13 +81,13 @@ public final class ExportCommand extends TargetedCommand {
 
   private void exportToFile() throws IOException {
     if (file.toString().equals("-")) {
-      export(new FileOutputStream(FileDescriptor.out));
+      export(new FileOutputStream(FileDescriptor.out), null);
       return;
     }
     Path place = behindLinks(file);
     if (Files.isSymbolicLink(place) || (Files.exists(place) && !Files.isRegularFile(place))) {
       try (OutputStream device = Files.newOutputStream(place, StandardOpenOption.APPEND)) {
-        export(device);
+        export(device, null);
       }
     } else {
       exportWholeOrNothing(place);
@@ -99,48 +120,89 @@ public final class ExportCommand extends TargetedCommand {
     Path draft = Files.createTempFile(folder, place.getFileName() + ".", ".partial");
     draft.toFile().deleteOnExit();
     try (FileOutputStream out = new FileOutputStream(draft.toFile())) {
-      export(out);
+      export(out, out.getChannel());
       out.getFD().sync();
     }
     Folders.rename(draft, place);
   }
 
-  private void export(OutputStream sink) throws IOException {
-    if (!withoutMissing) {
-      export(new Scan(target.client(timeout))::next, () -> true, sink);
-      return;
-    }
+  /**
+   * @param draft the file behind {@code sink}, or null if that is a stream
+   */
+  private void export(OutputStream sink, @Nullable FileChannel draft) throws IOException {
     ClosedCluster.refuse(target.admin());
-    try (SurvivorScan scan = new SurvivorScan(target, timeout)) {
-      export(scan::next, () -> scan.missing().isEmpty(), sink);
-      if (!scan.missing().isEmpty()) {
-        System.err.println("the export lacks " + Reconciliation.describe(scan.missing()));
+    long furthest = 0;
+    long sinceNanos = System.nanoTime();
+    for (int attempt = 0; ; attempt++) {
+      written = 0;
+      try {
+        write(openView(attempt), sink);
+        return;
+      } catch (StorageAdminException | CompletionException e) {
+        StorageAdminException cause = StorageAdminException.in(e);
+        if (written > furthest) {
+          furthest = written;
+          sinceNanos = System.nanoTime();
+        }
+        if (cause.kind() == StorageAdminException.Kind.REFUSED
+            || (draft == null && written > 0)
+            || timeout.minusNanos(System.nanoTime() - sinceNanos).isNegative()) {
+          throw new CommandFailure(Exit.REFUSED, "the export is not whole: " + cause.why(), e);
+        } else if (draft != null && written > 0) {
+          System.err.println("taking a new instant, since " + cause.why());
+          draft.truncate(0);
+        }
+        Waiting.sleep(PAUSE);
       }
     }
   }
 
-  /** An export that is not {@code whole} gets no mark at its end, like one that was cut short. */
-  private static void export(
-      Supplier<Page.@Nullable Item> scan, BooleanSupplier whole, OutputStream sink)
-      throws IOException {
+  private ClusterView openView(int attempt) {
+    ClusterAccess access = target.access();
+    StorageOverview overview =
+        withoutMissing ? LostTablets.confirm(target.storage()) : target.storage().overview().join();
+    if (!overview.nodes().isEmpty()) {
+      return ClusterView.open(access.network(), access.loop(), overview, withoutMissing).join();
+    }
+    List<ClusterStatus.Server> servers = target.admin().status().join().servers();
+    if (servers.isEmpty()) {
+      throw new StorageAdminException(
+          StorageAdminException.Kind.UNAVAILABLE, "no cache server is running");
+    }
+    Address server = servers.get(attempt % servers.size()).address();
+    return ClusterView.openThrough(access.network(), access.loop(), server).join();
+  }
+
+  /** An export that lacks positions gets no mark at its end, like one that was cut short. */
+  private void write(ClusterView view, OutputStream sink) throws IOException {
     ObjectMapper json = new ObjectMapper();
     OutputStream out = new BufferedOutputStream(sink, 1 << 16);
     Progress progress = new Progress("exported", 0);
-    Page.Item item = scan.get();
-    if (item == null && whole.getAsBoolean()) {
-      out.write(json.writeValueAsBytes(Line.NO_KEYS));
-      out.write('\n');
-    }
-    for (long number = 1; item != null; number++) {
-      Page.Item next = scan.get();
-      Line line = Line.of(item.key(), item.value(), item.version());
-      out.write(
-          json.writeValueAsBytes(line.exported(number, next == null && whole.getAsBoolean())));
-      out.write('\n');
-      progress.add(item.value().length());
-      item = next;
+    boolean whole = view.missing().isEmpty();
+    String cluster = target.access().clusterId().orElseThrow();
+    try {
+      ViewScan scan = new ViewScan(view);
+      Page.Item item = scan.next();
+      if (item == null && whole) {
+        out.write(json.writeValueAsBytes(Line.NO_KEYS));
+        out.write('\n');
+      }
+      while (item != null) {
+        Page.Item next = scan.next();
+        written++;
+        Line line = Line.of(item.key(), item.value(), item.version());
+        out.write(json.writeValueAsBytes(line.exported(cluster, written, next == null && whole)));
+        out.write('\n');
+        progress.add(item.value().length());
+        item = next;
+      }
+    } finally {
+      view.close().join();
     }
     out.flush();
     progress.report();
+    if (!whole) {
+      System.err.println("the export lacks " + Reconciliation.describe(view.missing()));
+    }
   }
 }

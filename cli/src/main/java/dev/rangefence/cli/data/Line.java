@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * One key in JSON. Bytes that are not UTF-8 go into the field's base64 twin. The version is a
  * string, since many JSON readers round numbers of its size.
  *
+ * @param cluster the id of the one that an export's version is from. Up to 0.4.1 exports lack it.
  * @param keys how many the export has, on the line that ends it. Releases up to 0.3.0 did not say.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
   "value_base64",
   "version",
   "absence",
+  "cluster",
   "export",
   "keys"
 })
@@ -40,6 +42,7 @@ record Line(
     @JsonProperty("value_base64") @Nullable String valueBase64,
     @Nullable String version,
     @Nullable String absence,
+    @Nullable String cluster,
     @Nullable String export,
     @Nullable Long keys) {
   /** The marks of an export's first and last line. */
@@ -51,7 +54,7 @@ record Line(
   static final String WHOLE = "whole";
 
   /** The export of a cluster without keys. An export that failed early leaves no line at all. */
-  static final Line NO_KEYS = new Line(null, null, null, null, null, null, WHOLE, null);
+  static final Line NO_KEYS = new Line(null, null, null, null, null, null, null, WHOLE, null);
 
   static Line of(Key key, Bytes value, Version version) {
     String keyText = textOf(key.bytes());
@@ -64,6 +67,7 @@ record Line(
         version.toString(),
         null,
         null,
+        null,
         null);
   }
 
@@ -71,20 +75,20 @@ record Line(
   static Line of(Key key, Version version) {
     Line whole = of(key, Bytes.EMPTY, version);
     String absence = version.isAbsent() ? Long.toString(version.encode()) : null;
-    return new Line(whole.key, whole.keyBase64, null, null, whole.version, absence, null, null);
+    return new Line(whole.key, whole.keyBase64, null, null, whole.version, absence, null, null, null);
   }
 
   /** A key that has no value, with the version on which a write can depend. */
   static Line ofMissing(Key key, Version version) {
     Line line = of(key, version);
-    return new Line(line.key, line.keyBase64, null, null, line.absence, null, null, null);
+    return new Line(line.key, line.keyBase64, null, null, line.absence, null, null, null, null);
   }
 
   /** This line as number {@code number} of an export, counted from 1. */
-  Line exported(long number, boolean last) {
+  Line exported(String clusterId, long number, boolean last) {
     String mark = number == 1 ? (last ? WHOLE : BEGIN) : (last ? END : null);
     Long count = END.equals(mark) ? number : null;
-    return new Line(key, keyBase64, value, valueBase64, version, absence, mark, count);
+    return new Line(key, keyBase64, value, valueBase64, version, absence, clusterId, mark, count);
   }
 
   /** The key as it is, or escaped if it is not text that can stand on one line of a terminal. */

@@ -2,6 +2,7 @@ package dev.rangefence.cli.data;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.core.Interval;
 import dev.rangefence.client.Page.Item;
 import dev.rangefence.core.Key;
 import dev.rangefence.store.Cursor;
@@ -13,16 +14,15 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Like {@link Scan}, but straight from a view of storage, which can pass over lost positions. */
+/** Every key of a view, with its value, in order. */
 final class ViewScan {
   private final ClusterView view;
   private final Deque<Key> keys = new ArrayDeque<>();
   private final Deque<Stored> values = new ArrayDeque<>();
-  private @Nullable Cursor cursor;
+  private @Nullable Cursor cursor = Cursor.over(Interval.ALL);
 
-  ViewScan(ClusterView view, Cursor from) {
+  ViewScan(ClusterView view) {
     this.view = view;
-    this.cursor = from;
   }
 
   /** Null after the last key. */

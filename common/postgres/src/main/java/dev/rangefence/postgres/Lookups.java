@@ -114,9 +114,16 @@ final class Lookups {
   /** Answers only the first keys, rather than get more than two of the largest values at once. */
   static List<Unconfirmed<Stored>> read(
       SqlSession session, List<Key> keys, Function<byte[], Bytes> toValue) throws SQLException {
+    return read(session, keys, Limits.MAX_VALUE_BYTES, toValue);
+  }
+
+  /** Answers keys until their values have {@code enoughBytes}. */
+  static List<Unconfirmed<Stored>> read(
+      SqlSession session, List<Key> keys, int enoughBytes, Function<byte[], Bytes> toValue)
+      throws SQLException {
     List<Unconfirmed<Stored>> found = new ArrayList<>();
     try (PreparedStatement query = session.query(BY_KEY)) {
-      query.setInt(3, Limits.MAX_VALUE_BYTES);
+      query.setInt(3, enoughBytes);
       setKeys(query, 4, keys);
       try (ResultSet rows = SessionSettings.rows(query)) {
         while (rows.next() && rows.getBoolean(2)) {

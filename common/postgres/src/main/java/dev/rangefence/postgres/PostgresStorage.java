@@ -2,6 +2,8 @@ package dev.rangefence.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.rangefence.store.backup.BackupMessage;
+import java.util.function.Function;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Compression;
@@ -198,6 +200,11 @@ public final class PostgresStorage implements ExternalStorage {
   @Override
   public CompletableFuture<ClusterId> clusterId() {
     return PostgresStore.orUnavailable(inspector.submit(History::clusterId), Runnable::run);
+  }
+
+  @Override
+  public Function<BackupMessage.ToGroup, CompletableFuture<BackupMessage>> views(Loop loop) {
+    return new SnapshotViews(pooled, new PostgresStore(this, loop), loop)::answer;
   }
 
   @Override

@@ -276,6 +276,12 @@ final class PostgresStore implements RestorableStore {
     loop.execute(() -> List.copyOf(giveUps).forEach(Runnable::run));
   }
 
+  /** As for a lookup, but of an answer that was read outside the lanes. */
+  <A> CompletableFuture<A> whenShowable(Unconfirmed<A> seen) {
+    Lanes lanes = storage.lanes();
+    return confirm(lanes, seen, false).thenCompose(_ -> afterRecord(lanes, seen));
+  }
+
   /** Holds an answer back until the synchronous standby has what it rests on (H5, H7, H8). */
   private <Q, A> CompletableFuture<A> lookUp(
       Function<Lanes, Lane<Q, Unconfirmed<A>>> lane, Q request) {

@@ -1,5 +1,8 @@
 package dev.rangefence.store;
 
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.backup.BackupMessage;
+import java.util.function.Function;
 import dev.rangefence.core.link.ClusterId;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,4 +36,7 @@ public interface ExternalStorage extends Store.Opener {
    * call, they are tied to the id that storage had when this process connected.
    */
   void belongTo(ClusterId cluster);
+
+  /** Holds views of all keys, each of one instant. Call the result on {@code loop}. */
+  Function<BackupMessage.ToGroup, CompletableFuture<BackupMessage>> views(Loop loop);
 }

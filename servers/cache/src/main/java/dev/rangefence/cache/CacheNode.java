@@ -2,6 +2,7 @@ package dev.rangefence.cache;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.stats.FailedWrites;
 import dev.rangefence.cache.warmup.Rehearsal;
@@ -80,6 +81,13 @@ public final class CacheNode implements RunningNode {
     host.addHealthNote("witness", () -> node.stores.witnessTrouble());
     if (node.stores instanceof ExternalStorage database) {
       host.addHealthCheck("connections", database::trouble);
+      Loop loop = host.newLoop("exports");
+      var views = database.views(loop);
+      host.server()
+          .answer(
+              BackupMessage.PROTOCOL,
+              loop,
+              (caller, request) -> BackupMessage.ifAllowed(host.name(), caller, request, views));
     }
     FailedWrites failed = new FailedWrites(count -> node.cache().count(count));
     node.leaseLoop.execute(() -> node.leaseLoop.every(FailedWrites.SAMPLE_PAUSE, failed::sample));

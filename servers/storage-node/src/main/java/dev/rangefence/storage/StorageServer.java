@@ -251,22 +251,10 @@ public final class StorageServer {
   }
 
   private CompletableFuture<BackupMessage> backUp(Peer caller, BackupMessage request) {
-    if (!caller.mayReadEveryKey() || !caller.may(Right.ADMIN)) {
-      Audit.denial(caller.describe(), "a backup");
-      return completedFuture(
-          new BackupMessage.Failed(
-              Kind.REFUSED, "a backup needs the rights 'admin', and 'read' for every key"));
-    }
-    if (!(request instanceof BackupMessage.ToGroup asked)) {
-      return completedFuture(new BackupMessage.Failed(Kind.REFUSED, "not a request"));
-    }
-    if (asked.step() instanceof BackupMessage.Confirm) {
-      if (!Audit.hasRoomForActs()) {
-        return completedFuture(
-            new BackupMessage.Failed(Kind.REFUSED, self.name() + " says: " + Audit.NO_ROOM));
-      }
-      Audit.act(caller.describe(), "a backup of group " + asked.group(), "begun");
-    }
+    return BackupMessage.ifAllowed(self.name(), caller, request, this::backUp);
+  }
+
+  private CompletableFuture<BackupMessage> backUp(BackupMessage.ToGroup asked) {
     Group group = groups.get(asked.group());
     return group == null
         ? completedFuture(

@@ -1,5 +1,10 @@
 package dev.rangefence.store.backup;
 
+import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Right;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.codec.AtMost;
@@ -13,10 +18,13 @@ import dev.rangefence.store.directory.StorageAdminException;
 import java.time.Duration;
 import java.util.List;
 
-/** What a backup asks of a storage node. It needs the rights to read and to administer. */
+/**
+ * What a backup or an export asks of a storage node, or of a cache server if the keys are in
+ * PostgreSQL.
+ */
 public sealed interface BackupMessage {
   Protocol<BackupMessage> PROTOCOL =
-      Protocol.of("backup", 1, BackupMessage.class, Role.CLIENT).servedBy(Role.STORAGE);
+      Protocol.of("backup", 1, BackupMessage.class, Role.CLIENT).servedBy(Role.STORAGE, Role.CACHE);
 
   /** Writes go on by themselves this long after an {@link Open}. */
   Duration LONGEST_PAUSE = Duration.ofMillis(500);
@@ -26,6 +34,32 @@ public sealed interface BackupMessage {
 
   /** The reads of one view that may be open at a time: two for each of 16 processes. */
   int MAX_OPEN_READS = 32;
+
+  /** Has {@code views} answer a caller with the rights to read every key and to administer. */
+  static CompletableFuture<BackupMessage> ifAllowed(
+      String node,
+      Peer caller,
+      BackupMessage request,
+      Function<ToGroup, CompletableFuture<BackupMessage>> views) {
+    if (!caller.mayReadEveryKey() || !caller.may(Right.ADMIN)) {
+      Audit.denial(caller.describe(), "a backup");
+      return refusal("a backup or an export needs the rights 'admin', and 'read' for every key");
+    }
+    if (!(request instanceof ToGroup asked)) {
+      return refusal("not a request");
+    }
+    if (asked.step() instanceof Confirm) {
+      if (!Audit.hasRoomForActs()) {
+        return refusal(node + " says: " + Audit.NO_ROOM);
+      }
+      Audit.act(caller.describe(), "a backup of group " + asked.group(), "begun");
+    }
+    return views.apply(asked);
+  }
+
+  private static CompletableFuture<BackupMessage> refusal(String why) {
+    return CompletableFuture.completedFuture(new Failed(StorageAdminException.Kind.REFUSED, why));
+  }
 
   /** A step for one group, about the view that the backup calls {@code view}. */
   @Tag(0)

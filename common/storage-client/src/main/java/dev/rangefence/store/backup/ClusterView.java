@@ -2,6 +2,7 @@ package dev.rangefence.store.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Consumer;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -78,10 +79,21 @@ public final class ClusterView {
    */
   public static CompletableFuture<ClusterView> open(
       Network network, Loop loop, StorageOverview overview, boolean withoutMissing) {
+    return open(network, loop, view -> view.findLeaders(overview, withoutMissing));
+  }
+
+  /** A view of PostgreSQL, which one cache server holds as if it led the only group. */
+  public static CompletableFuture<ClusterView> openThrough(
+      Network network, Loop loop, Address cacheServer) {
+    return open(network, loop, view -> view.leaders.put(1, cacheServer));
+  }
+
+  private static CompletableFuture<ClusterView> open(
+      Network network, Loop loop, Consumer<ClusterView> findLeaders) {
     return CompletableFuture.supplyAsync(
             () -> new ClusterView(network, loop, loop.random().nextLong()), loop)
         .thenCompose(view ->
-            CompletableFuture.runAsync(() -> view.findLeaders(overview, withoutMissing), loop)
+            CompletableFuture.runAsync(() -> findLeaders.accept(view), loop)
                 .thenCompose(_ -> view.tellAll(new BackupMessage.Probe()))
                 .thenCompose(_ -> view.openAndConfirm())
                 .thenApply(_ -> view)
