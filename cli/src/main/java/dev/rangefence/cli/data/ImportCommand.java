@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.rangefence.core.Version;
 import dev.rangefence.cli.common.FileFailures;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.LineReader.Entry;
@@ -37,13 +38,17 @@ import picocli.CommandLine.Parameters;
 /**
  * Checks a whole file before it writes any of it. A pipe can be read only once. With no flag it is
  * a {@link Load}. In an open cluster no rule can tell a deleted key from one that never was, so
- * there the user must choose between two kinds of ordinary writes.
+ * there the user must choose between two kinds of ordinary writes. A line that has a version is
+ * written only over that version, so an old export undoes nothing.
  */
 @Command(
     name = "import",
     description =
         "Found a cluster from a JSON Lines file, or write the file's keys into an open one.")
 public final class ImportCommand extends TargetedCommand {
+  private static final String WITHOUT_VERSIONS =
+      "keep only \"key\" and \"value\" in the lines that are to undo later changes";
+
   @Parameters(
       paramLabel = "FILE",
       arity = "0..*",
@@ -60,7 +65,9 @@ public final class ImportCommand extends TargetedCommand {
 
   @Option(
       names = "--overwrite",
-      description = "Write into an open cluster, and replace the values of the keys that have one.")
+      description =
+          "Write into an open cluster, and replace values. A line with a version replaces only"
+              + " that version.")
   private boolean overwrite;
 
   @Option(
@@ -86,6 +93,8 @@ public final class ImportCommand extends TargetedCommand {
   private @Nullable RangefenceClient client;
   private boolean begun;
   private long leftAlone;
+  private long outdated;
+  private int firstOutdatedLine;
   private @Nullable String failure;
 
   public ImportCommand() {
@@ -111,6 +120,13 @@ public final class ImportCommand extends TargetedCommand {
       write(input(path), 0, _ -> true);
     } else {
       checkAndWriteCopyOf(input(path));
+    }
+    if (outdated > 0) {
+      throw new CommandFailure(
+          Exit.NO,
+          ("left out %d lines, the first of them line %d, whose keys have been written or deleted"
+                  + " since their \"version\". The others are in")
+              .formatted(outdated, firstOutdatedLine));
     }
   }
 
@@ -167,11 +183,37 @@ public final class ImportCommand extends TargetedCommand {
       load(List.of(input));
       return;
     }
-    long total = input.read(_ -> {}, NOTHING_WRITTEN);
-    if (write(input, total, overwrite ? _ -> true : input.lastLines(total, NOTHING_WRITTEN))
-        != total) {
+    long total = input.read(this::conditionOf, NOTHING_WRITTEN);
+    if (write(input, total, input.lastLines(total, NOTHING_WRITTEN)) != total) {
       throw new CommandFailure(Exit.UNKNOWN, input.changed());
     }
+  }
+
+  /** Refuses a line whose version could not protect its key. */
+  private Condition conditionOf(Entry entry) {
+    Version version = entry.version();
+    if (version == null) {
+      return overwrite ? Condition.always() : Condition.ifAbsent();
+    }
+    String cluster = entry.cluster();
+    if (cluster != null && !cluster.equals(clusterId())) {
+      throw new IllegalArgumentException(
+          ("line %d has a version of the cluster %s, which says nothing of this one's keys. Found"
+                  + " a cluster from the file, or %s")
+              .formatted(entry.line(), cluster, WITHOUT_VERSIONS));
+    } else if (ifAbsent && !version.isAbsent()) {
+      throw new IllegalArgumentException(
+          ("line %d has a version, so its key is absent only if it has been deleted since. Use"
+                  + " --overwrite for the keys that are unchanged, or %s")
+              .formatted(entry.line(), WITHOUT_VERSIONS));
+    }
+    return Condition.ifVersion(version);
+  }
+
+  /** The client comes first, since it finds the cluster. */
+  private String clusterId() {
+    client();
+    return target.access().clusterId().orElse("");
   }
 
   private void requireNoOpenCluster() {
@@ -181,7 +223,7 @@ public final class ImportCommand extends TargetedCommand {
           "the cluster is open, so applications may have changed or deleted the file's keys. "
               + NOTHING_WRITTEN
               + ". Add --if-absent to keep the values that it has, or --overwrite to replace them."
-              + " Either brings back keys that were deleted since the file was made. To found a"
+              + " A line with no version then brings back a key that was deleted. To found a"
               + " cluster from the file, leave out 'rangefence create', or use 'rangefence cluster"
               + " up --closed'");
     }
@@ -212,7 +254,6 @@ public final class ImportCommand extends TargetedCommand {
   private long write(ImportFile input, long total, Predicate<Entry> counts, Receipts receipts)
       throws IOException {
     String flagToGoOn = overwrite ? "--overwrite" : "--if-absent";
-    Condition condition = overwrite ? Condition.always() : Condition.ifAbsent();
     Progress progress = new Progress("imported", total);
     try (BulkWriter writer = BulkWriter.of(client())) {
       return input.read(
@@ -225,7 +266,7 @@ public final class ImportCommand extends TargetedCommand {
               writer.put(
                   entry.key(),
                   entry.value(),
-                  condition,
+                  conditionOf(entry),
                   end -> note(entry, end, progress, receipts));
               if (!begun) {
                 writer.close(); // The first goes alone, so that a refusal is known to be total.
@@ -269,7 +310,11 @@ public final class ImportCommand extends TargetedCommand {
         progress.add(entry.value().length());
         receipts.note(entry, done.version());
       }
-      case WriteOutcome.Conflict _ -> leftAlone++;
+      case WriteOutcome.Conflict _ when entry.version() == null -> leftAlone++;
+      case WriteOutcome.Conflict _ -> {
+        firstOutdatedLine = outdated == 0 ? entry.line() : firstOutdatedLine;
+        outdated++;
+      }
       case WriteOutcome.Refused no -> noteFailure(entry, "refused: " + no.detail());
       case WriteOutcome.Unknown doubt -> noteFailure(entry, "outcome unknown: " + doubt.detail());
     }

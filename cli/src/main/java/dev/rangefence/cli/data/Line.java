@@ -111,6 +111,14 @@ record Line(
     return Key.wrap(bytesOf("key", key, keyBase64));
   }
 
+  @Nullable Version toVersion() {
+    Version read = version == null ? null : versionOf(version);
+    if (read != null && !read.isExact()) {
+      throw new IllegalArgumentException("the version 0 stands for no one state of a key");
+    }
+    return read;
+  }
+
   Bytes toValue() {
     byte[] bytes = bytesOf("value", value, valueBase64);
     if (bytes.length > Limits.MAX_VALUE_BYTES) {

@@ -1,5 +1,6 @@
 package dev.rangefence.cli.data;
 
+import dev.rangefence.core.Version;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -41,8 +42,16 @@ final class LineReader {
    * A key to write, and where it stood.
    *
    * @param number counts entries from 1, since a line may hold several
+   * @param version what the key had when the line was read from a cluster, if the line says
+   * @param cluster the id of that cluster, if the line says
    */
-  record Entry(Key key, Bytes value, int line, long number) {}
+  record Entry(
+      Key key,
+      Bytes value,
+      int line,
+      long number,
+      @Nullable Version version,
+      @Nullable String cluster) {}
 
   /** Every line was sound, but some are missing. */
   static final class Partial extends IllegalArgumentException {
@@ -92,7 +101,8 @@ final class LineReader {
           if (GatewayKeys.include(key)) {
             throw new IllegalArgumentException(GatewayKeys.RESERVED);
           }
-          return new Entry(key, fields.toValue(), line, entries);
+          return new Entry(
+ key, fields.toValue(), line, entries, fields.toVersion(), fields.cluster());
         }
         line = 0;
       }
