@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Raw;
 import java.io.BufferedInputStream;
@@ -33,32 +34,10 @@ public final class KeyCensus implements Closeable {
   /** The last bit of an entry. A stored key thus sorts right after the same key of the source. */
   private static final long STORED = 1;
 
-  private record Bucket(FileChannel file, DataOutputStream out) {
-    long[] sorted() throws IOException {
-      out.flush();
-      long[] entries = new long[Math.toIntExact(file.size() / Long.BYTES)];
-      DataInputStream in =
-          new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
-      for (int i = 0; i < entries.length; i++) {
-        entries[i] = in.readLong();
-      }
-      Arrays.sort(entries);
-      return entries;
-    }
-  }
-
-  private final List<Bucket> buckets = new ArrayList<>();
+  private final Buckets buckets;
 
   public KeyCensus() throws IOException {
-    for (int i = 0; i < BUCKETS; i++) {
-      FileChannel file =
-          FileChannel.open(
-              Files.createTempFile("rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
-      buckets.add(
-          new Bucket(
-              file,
-              new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)))));
-    }
+    buckets = new Buckets(BUCKETS);
   }
 
   public void addFromSource(Key key) {
@@ -69,34 +48,33 @@ public final class KeyCensus implements Closeable {
     add(hashOf(key) | STORED);
   }
 
-  synchronized boolean hasStranger() throws IOException {
-    for (Bucket bucket : buckets) {
-      long[] entries = bucket.sorted();
+  boolean hasStranger() throws IOException {
+    AtomicBoolean found = new AtomicBoolean();
+    buckets.forEach((numbers, count) -> {
+      long[] entries = new long[Math.toIntExact(count)];
+      for (int i = 0; i < entries.length; i++) {
+        entries[i] = numbers.readLong();
+      }
+      Arrays.sort(entries);
       for (int i = 0; i < entries.length; i++) {
         if ((entries[i] & STORED) != 0 && (i == 0 || (entries[i - 1] | STORED) != entries[i])) {
-          return true;
+          found.set(true);
         }
       }
-    }
-    return false;
+    });
+    return found.get();
   }
 
   private static long hashOf(Key key) {
     return ByteBuffer.wrap(DigestUtils.sha256(Raw.array(key))).getLong() & ~STORED;
   }
 
-  private synchronized void add(long entry) {
-    try {
-      buckets.get(Math.floorMod(entry >> 1, BUCKETS)).out().writeLong(entry);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private void add(long entry) {
+    buckets.add(entry >> 1, entry);
   }
 
   @Override
   public void close() throws IOException {
-    for (Bucket bucket : buckets) {
-      bucket.file().close();
-    }
+    buckets.close();
   }
 }

@@ -1,44 +1,53 @@
 package dev.rangefence.cli.data;
 
 import dev.rangefence.cli.data.LineReader.Entry;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Raw;
+import dev.rangefence.load.Buckets;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.commons.codec.digest.MurmurHash3;
-import org.apache.commons.collections4.bloomfilter.EnhancedDoubleHasher;
-import org.apache.commons.collections4.bloomfilter.Hasher;
-import org.apache.commons.collections4.bloomfilter.Shape;
-import org.apache.commons.collections4.bloomfilter.SimpleBloomFilter;
+import java.util.function.Consumer;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.io.function.IOConsumer;
 
 /**
- * Knows which entries of a file a later one replaces. It keeps only the keys that a Bloom filter
- * takes for repeats, so a key that comes once costs about two bytes.
+ * Knows which entries of a file a later one replaces, at one bit of heap for each. It finds them by
+ * 128 bits of each key's SHA-256, which wait in temporary files.
  */
 final class LastLines {
-  private static final int BITS_PER_KEY = 12;
-  private static final int HASHES = 8;
+  private static final int ENTRIES_PER_BUCKET = 100_000;
+  private static final int MAX_BUCKETS = 256;
 
-  private final SimpleBloomFilter seen;
-  private final Map<Key, Long> lastOfRepeated = new HashMap<>();
+  private record KeyHash(long high, long low) {}
 
-  LastLines(long entries) {
-    seen =
-        new SimpleBloomFilter(
-            Shape.fromKM(HASHES, Math.clamp(BITS_PER_KEY * entries, 1024, Integer.MAX_VALUE)));
-  }
+  private final BitSet replaced = new BitSet();
 
-  /** Call it for every entry, in order, before {@link #isLast}. */
-  void note(Entry entry) {
-    long[] hash = MurmurHash3.hash128x64(Raw.array(entry.key()));
-    Hasher hasher = new EnhancedDoubleHasher(hash[0], hash[1]);
-    if (seen.contains(hasher)) {
-      lastOfRepeated.put(entry.key(), entry.number());
+  /**
+   * @param file gives each of about {@code entries}, in order
+   */
+  LastLines(long entries, IOConsumer<Consumer<Entry>> file) throws IOException {
+    try (Buckets buckets = new Buckets(Math.clamp(entries / ENTRIES_PER_BUCKET, 1, MAX_BUCKETS))) {
+      file.accept(entry -> {
+        ByteBuffer hash = ByteBuffer.wrap(DigestUtils.sha256(Raw.array(entry.key())));
+        long high = hash.getLong();
+        buckets.add(high, high, hash.getLong(), entry.number());
+      });
+      buckets.forEach((numbers, count) -> {
+        Map<KeyHash, Long> latest = new HashMap<>();
+        for (long left = count; left > 0; left -= 3) {
+          KeyHash key = new KeyHash(numbers.readLong(), numbers.readLong());
+          Long earlier = latest.put(key, numbers.readLong());
+          if (earlier != null) {
+            replaced.set(Math.toIntExact(earlier));
+          }
+        }
+      });
     }
-    seen.merge(hasher);
   }
 
   boolean isLast(Entry entry) {
-    return lastOfRepeated.getOrDefault(entry.key(), entry.number()) == entry.number();
+    return !replaced.get(Math.toIntExact(entry.number()));
   }
 }
