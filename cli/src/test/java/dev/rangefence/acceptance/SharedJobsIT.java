@@ -116,32 +116,6 @@ final class SharedJobsIT {
     assertThat(exportOf(cli)).hasSize(2 * KEYS_PER_FILE);
   }
 
-  /** The test stores the marks and the receipt that release 0.4.0 did. */
-  @Test
-  void aLoadOfAnEarlierReleaseGoesOnOnlyWithThePiecesThatItBegan() throws IOException {
-    cluster.admin().create(true).join();
-    try (RangefenceClient client =
-        cluster
-            .clientBuilder()
-            .name(Loading.CLIENT_NAME)
-            .copies(Copies.NONE)
-            .readTimeout(Duration.ofMinutes(1))
-            .writeTimeout(Duration.ofMinutes(1))
-            .build()) {
-      String source = "the 2 files whose names have the hash " + DigestUtils.sha256Hex("a/b");
-      Loader earlier = new Loader(cluster.admin(), client, source, 2);
-      earlier.begin().join();
-      earlier
-          .begin(0, "the 1 lines with hash " + DigestUtils.sha256Hex("\0\0\0\3\0\0\0\6adaeditor"))
-          .join();
-    }
-    Path b = file("b", "");
-
-    cli.run("import", file("a", ""), b, "--share=2/2").fails(3, "no key was written");
-    cli.ok("import", Files.writeString(folder.resolve("a"), GRANT), b);
-    assertThat(exportOf(cli)).hasSize(1 + KEYS_PER_FILE);
-  }
-
   /** The test holds the lock of a first process that is checking the earlier backup. */
   @Test
   void aHelperWaitsForAsLongAsTheFirstProcessRuns() throws IOException, InterruptedException {

@@ -85,14 +85,6 @@ public final class Loader {
     }
   }
 
-  /**
-   * What earlier runs have left.
-   *
-   * @param sources the values of the banners
-   * @param pieces the names of those that have a receipt
-   */
-  public record Begun(Set<String> sources, Map<Integer, String> pieces) {}
-
   private final AdminClient admin;
   private final RangefenceClient client;
   private final Bytes source;
@@ -115,33 +107,10 @@ public final class Loader {
     return GatewayKeys.prefix("loaded " + piece).asKey();
   }
 
-  public CompletableFuture<Begun> begun() {
-    return readAll()
-        .thenApply(seen -> {
-          Map<Integer, String> pieces = new TreeMap<>();
-          for (int piece = 0; piece < receipts.size(); piece++) {
-            pieces.computeIfAbsent(piece, it -> nameIn(seen, receipts.get(it)));
-          }
-          return new Begun(
-              Loading.BANNERS.stream()
-                  .flatMap(it -> Stream.ofNullable(nameIn(seen, it)))
-                  .collect(toSet()),
-              pieces);
-        });
-  }
-
   /** Reserves the cluster for this source, or finds that another run has. */
   public CompletableFuture<Void> begin() {
-    return begin(Set.of());
-  }
-
-  /**
-   * Also takes over a load that an earlier release began under one of {@code formerNames}. That
-   * begins an epoch, so every piece is checked again.
-   */
-  public CompletableFuture<Void> begin(Set<String> formerNames) {
     return read(Loading.BANNERS)
-        .thenCompose(banners -> isMarked(banners) ? banner(banners, formerNames) : bannerIfEmpty());
+        .thenCompose(banners -> isMarked(banners) ? banner(banners) : bannerIfEmpty());
   }
 
   /** Keys with no banner are not a loader's, so applications may have deleted others. */
@@ -151,7 +120,7 @@ public final class Loader {
             read(Loading.BANNERS)
                 .thenCompose(banners ->
                     empty || isMarked(banners)
-                        ? banner(banners, Set.of())
+                        ? banner(banners)
                         : stopForGood(
                             "the cluster has keys, and no record of where they came from. If it has"
                                 + " served before, they may be the only copy: open it with"
@@ -160,13 +129,13 @@ public final class Loader {
   }
 
   /** The first banner goes alone, so that it decides between two runs that begin together. */
-  private CompletableFuture<Void> banner(Map<Key, Versioned> banners, Set<String> formerNames) {
+  private CompletableFuture<Void> banner(Map<Key, Versioned> banners) {
     if (isOpened(banners)) {
       return open(admin, client)
           .thenCompose(_ -> stop("another run has ended the load, and the cluster is open"));
     }
     for (Versioned banner : banners.values()) {
-      if (banner.found() && !isOwn(banner.value(), formerNames)) {
+      if (banner.found() && !banner.value().equals(source)) {
         return stopFor(banner.value().toUtf8(), source.toUtf8());
       }
     }
@@ -174,11 +143,7 @@ public final class Loader {
     return lacking.isEmpty()
         ? completedFuture(null)
         : replace(banners, lacking.contains(EPOCH) ? List.of(EPOCH) : lacking, source)
-            .thenCompose(_ -> begin(formerNames));
-  }
-
-  private boolean isOwn(Bytes banner, Set<String> formerNames) {
-    return banner.equals(source) || formerNames.contains(banner.toUtf8());
+            .thenCompose(_ -> begin());
   }
 
   /** Says whether the piece has yet to be written. Its name must be one line. */
@@ -373,7 +338,7 @@ public final class Loader {
   }
 
   /** The failure of a run whose source or piece is not the one that the cluster has begun with. */
-  public static <T> CompletableFuture<T> stopFor(String theirs, String ours) {
+  private static <T> CompletableFuture<T> stopFor(String theirs, String ours) {
     return stopForGood(
         "the cluster is being loaded from %s, and this is %s. Run that load again. Or: %s"
             .formatted(theirs, ours, ANEW));

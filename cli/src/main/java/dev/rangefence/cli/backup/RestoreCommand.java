@@ -38,10 +38,6 @@ public final class RestoreCommand extends TargetedCommand {
   @Option(names = "--check", description = "Only check the backup's files. Needs no cluster.")
   private boolean checkOnly;
 
-  /** Every run goes on where the last one stopped, but operators' scripts may still say so. */
-  @Option(names = "--resume", hidden = true)
-  private boolean resume;
-
   @Option(
       names = "--timeout",
       paramLabel = "TIME",
@@ -75,7 +71,6 @@ public final class RestoreCommand extends TargetedCommand {
     if (abandon
         && path == null
         && !checkOnly
-        && !resume
         && chosen == null
         && share.equals(Share.ALL)) {
       abandon();
@@ -216,14 +211,13 @@ public final class RestoreCommand extends TargetedCommand {
     return true;
   }
 
-  /** Two backups may be of one second. 0.4.0 stored no more than that, and 0.3.2 "unfinished". */
+  /** Two backups may be of one second, so the name has a hash too. */
   private Load.Plan planOf(Manifest manifest) {
     String when =
         "the backup of cluster %s as of %s".formatted(manifest.clusterId(), manifest.instant());
     List<String> hashes = manifest.parts().stream().map(Part::hash).toList();
     return new Load.Plan(
         when + " with the hash " + DigestUtils.sha256Hex(String.join("", hashes)),
-        Set.of(when, "unfinished"),
         index -> "a backup whose part %d has the hash %s".formatted(index, hashes.get(index)),
         hashes.size(),
         share,

@@ -39,7 +39,7 @@ final class FileLoad implements Load.Filler {
     Load.run(
         target,
         timeout,
-        new Load.Plan(source, Set.of(formerName()), this::nameOf, files.size(), share, compression),
+        new Load.Plan(source, this::nameOf, files.size(), share, compression),
         new Progress("imported", total),
         this);
   }
@@ -52,16 +52,8 @@ final class FileLoad implements Load.Filler {
         .formatted(files.size(), DigestUtils.sha256Hex(String.join("", hashes)));
   }
 
-  /** What 0.4.0 stored in the banners. */
-  private String formerName() {
-    List<String> names = files.stream().map(file -> new File(file.name()).getName()).toList();
-    return "the %d files whose names have the hash %s"
-        .formatted(files.size(), DigestUtils.sha256Hex(String.join("/", names)));
-  }
-
-  private String nameOf(int piece) throws IOException {
-    CheckedFile own = checked.get(piece);
-    return (own == null ? new CheckedFile(files.get(piece)) : own).name();
+  private String nameOf(int piece) {
+    return requireNonNull(checked.get(piece)).name();
   }
 
   @Override

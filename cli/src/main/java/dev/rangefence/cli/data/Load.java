@@ -1,5 +1,6 @@
 package dev.rangefence.cli.data;
 
+import java.util.function.IntFunction;
 import dev.rangefence.cli.admin.Owners;
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.client.BulkWriter;
@@ -62,20 +63,14 @@ public final class Load {
    * What is to be loaded.
    *
    * @param source see {@link Loader#Loader}
-   * @param formerNames what earlier releases called it. They gave other sources the same names.
+   * @param names of the share's pieces: the same in two runs only if their keys and values are
    */
   public record Plan(
       String source,
-      Set<String> formerNames,
-      Names names,
+      IntFunction<String> names,
       int pieces,
       Share share,
       boolean compression) {}
-
-  /** Names any share's piece. A name is the same in two runs only if the keys and values are. */
-  public interface Names {
-    String of(int piece) throws IOException;
-  }
 
   /** Calls {@link Load#piece} for the piece of this number. */
   public interface Filler {
@@ -116,8 +111,8 @@ public final class Load {
     Load load;
     try {
       load = new Load(target, timeout, plan, progress);
-      load.begin();
-    } catch (IOException | RuntimeException e) {
+      load.insist(load.loader::begin);
+    } catch (RuntimeException e) {
       if (founded && isLasting(e)) {
         throw new CommandFailure(
             Exit.REFUSED, "no key was written: " + ClusterAccess.messageOf(e), e);
@@ -133,22 +128,6 @@ public final class Load {
     } catch (IOException | RuntimeException e) {
       throw unfinished(target, e);
     }
-  }
-
-  /** An earlier release's load is this one's only if every piece that it has begun is. */
-  private void begin() throws IOException {
-    Loader.Begun begun = insist(loader::begun);
-    if (Collections.disjoint(begun.sources(), plan.formerNames())) {
-      insist(loader::begin);
-      return;
-    }
-    for (Map.Entry<Integer, String> theirs : begun.pieces().entrySet()) {
-      String ours = plan.names().of(theirs.getKey());
-      if (!ours.equals(theirs.getValue())) {
-        Loader.stopFor(theirs.getValue(), ours).join();
-      }
-    }
-    insist(() -> loader.begin(plan.formerNames()));
   }
 
   private boolean openIfWhole(Filler filler) throws IOException {
@@ -189,7 +168,7 @@ public final class Load {
    */
   public void piece(int number, long size, @Nullable Interval positions, Keys keys)
       throws IOException {
-    String name = plan.names().of(number);
+    String name = plan.names().apply(number);
     if (!insist(() -> loader.begin(number, name))) {
       progress.skip(size);
       return;

@@ -85,8 +85,8 @@ final class BackupIT {
         for (Key key : RING) {
           client.delete(key);
         }
-        cli.run("restore", path, "--resume").fails(3, "is open");
-        cli.run("restore", path, "--number", 3, "--resume").fails(3, "is open");
+        cli.run("restore", path).fails(3, "is open");
+        cli.run("restore", path, "--number", 3).fails(3, "is open");
         assertThat(client.getAll(RING)).noneMatch(Versioned::found);
       }
     }

@@ -87,19 +87,6 @@ class HalfRestoredIT {
                 () -> cli.run("status").out().contains("problem: the cluster is closed")))
         .isTrue();
 
-    cli.ok("restore", backups, "--resume");
-    assertThat(cli.ok("get", "{deny}ada").out()).isEqualTo("yes");
-  }
-
-  /** The names are those that releases 0.3.2 and 0.4.0 stored. */
-  @ParameterizedTest
-  @ValueSource(strings = {"unfinished", "the backup of cluster lost as of 2026-01-01T00:00:00Z"})
-  void oneThatAnEarlierReleaseBeganIsFinished(String name) {
-    stopHalfway();
-    try (RangefenceClient client = cluster.clientBuilder().name(Loading.CLIENT_NAME).build()) {
-      Loading.BANNERS.forEach(mark -> client.putAsync(mark, Bytes.utf8(name)).join());
-    }
-
     cli.ok("restore", backups);
     assertThat(cli.ok("get", "{deny}ada").out()).isEqualTo("yes");
   }
@@ -128,7 +115,7 @@ class HalfRestoredIT {
 
     cli.ok("restore", "--abandon");
     cli.run("get", "{deny}ada").exits(1);
-    cli.run("restore", backups, "--resume").fails(3, "is open");
+    cli.run("restore", backups).fails(3, "is open");
     cli.run("get", "{deny}ada").exits(1);
   }
 
