@@ -175,7 +175,7 @@ public final class Load {
     }
     Contents written = new Contents();
     Versions versions = new Versions();
-    try (BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
+    try (BulkWriter writer = BulkWriter.ofLoader(client)) {
       keys.giveTo((key, value) -> {
         if (positions != null) {
           written.add(key, value);

@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import java.util.function.Predicate;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.util.LinkedHashMap;
@@ -43,13 +44,13 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private final RangefenceClient client;
-  private final boolean repeatsUnknown;
+  private final Predicate<Condition> repeatsUnknown;
   private final Map<Key, Write> open = new LinkedHashMap<>();
   private int maxWrites = FIRST_WRITES;
   private long openBytes;
   private long fastestNanos = Long.MAX_VALUE;
 
-  private BulkWriter(RangefenceClient client, boolean repeatsUnknown) {
+  private BulkWriter(RangefenceClient client, Predicate<Condition> repeatsUnknown) {
     client.requireMayBlock();
     this.client = client;
     this.repeatsUnknown = repeatsUnknown;
@@ -57,15 +58,23 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Stops at an unknown outcome, since a repeat could undo somebody else's write. */
   public static BulkWriter of(RangefenceClient client) {
-    return new BulkWriter(client, false);
+    return new BulkWriter(client, condition -> false);
   }
 
   /**
-   * Also repeats a write of unknown outcome, so a value may be applied twice. Use it only if nobody
-   * else writes these keys meanwhile. Such a write stays unknown unless a repeat commits.
+   * Also repeats a write of unknown outcome if it names a version, and so can undo nobody's. Such a
+   * write stays unknown unless a repeat commits.
    */
   public static BulkWriter ofDistinctKeys(RangefenceClient client) {
-    return new BulkWriter(client, true);
+    return new BulkWriter(client, Condition.IfVersion.class::isInstance);
+  }
+
+  /**
+   * For {@code restore} and {@code import} alone. It repeats an unknown write of an absent key,
+   * since servers take a loader's writes only while nobody can delete one.
+   */
+  public static BulkWriter ofLoader(RangefenceClient loader) {
+    return new BulkWriter(loader, Condition.IfAbsent.class::isInstance);
   }
 
   /**
@@ -91,7 +100,7 @@ public final class BulkWriter implements AutoCloseable {
           key, new RefusedException(Reason.INTERRUPTED, "the thread was interrupted"));
     }
     openBytes += value.length();
-    open.put(key, new Write(key, value, () -> client.write(key, value, condition), onEnd));
+    open.put(key, new Write(key, value, condition, onEnd));
   }
 
   /**
@@ -117,12 +126,12 @@ public final class BulkWriter implements AutoCloseable {
     maxWrites = quick ? Math.min(MAX_WRITES, maxWrites + 1) : Math.max(1, maxWrites - 1);
     WriteOutcome doubt = null;
     Blocking.Stopwatch repeating = new Blocking.Stopwatch();
-    while (mayRepeat(outcome)
+    while (mayRepeat(write, outcome)
         && repeating.nanos() < timeoutNanos
         && !Thread.currentThread().isInterrupted()) {
       doubt = outcome instanceof WriteOutcome.Unknown ? outcome : doubt;
       LockSupport.parkNanos(PAUSE_NANOS);
-      outcome = write.attempt.get().join();
+      outcome = write.attempt().join();
     }
     // A refusal or a conflict says nothing of an earlier attempt, which may be its very cause.
     WriteOutcome overall =
@@ -148,10 +157,10 @@ public final class BulkWriter implements AutoCloseable {
     openBytes = 0;
   }
 
-  private boolean mayRepeat(WriteOutcome outcome) {
+  private boolean mayRepeat(Write write, WriteOutcome outcome) {
     return outcome instanceof WriteOutcome.Refused refused
         ? mayPass(refused.reason())
-        : repeatsUnknown
+        : repeatsUnknown.test(write.condition)
             && outcome instanceof WriteOutcome.Unknown doubt
             && mayPass(doubt.reason());
   }
@@ -160,10 +169,10 @@ public final class BulkWriter implements AutoCloseable {
     return reason == Reason.OVERLOADED || reason == Reason.UNAVAILABLE || reason == Reason.TIMEOUT;
   }
 
-  private static final class Write {
+  private final class Write {
     final Key key;
     final Bytes value;
-    final Supplier<CompletableFuture<WriteOutcome>> attempt;
+    final Condition condition;
     final Consumer<WriteOutcome> onEnd;
     final CompletableFuture<WriteOutcome> first;
 
@@ -173,14 +182,18 @@ public final class BulkWriter implements AutoCloseable {
     Write(
         Key key,
         Bytes value,
-        Supplier<CompletableFuture<WriteOutcome>> attempt,
+        Condition condition,
         Consumer<WriteOutcome> onEnd) {
       this.key = key;
       this.value = value;
-      this.attempt = attempt;
+      this.condition = condition;
       this.onEnd = onEnd;
       Blocking.Stopwatch watch = new Blocking.Stopwatch();
-      first = attempt.get().whenComplete((outcome, never) -> tookNanos = watch.nanos());
+      first = attempt().whenComplete((outcome, never) -> tookNanos = watch.nanos());
+    }
+
+    CompletableFuture<WriteOutcome> attempt() {
+      return client.write(key, value, condition);
     }
   }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class BulkWriterTest {
+  private static final Condition IF_VERSION = Condition.ifVersion(new Version(1));
   private static final WriteOutcome COMMITTED = new WriteOutcome.Committed(new Version(1));
   private static final WriteOutcome UNKNOWN = new WriteOutcome.Unknown(Reason.TIMEOUT, "late");
 
@@ -67,29 +68,47 @@ class BulkWriterTest {
   }
 
   @Test
-  void anUnknownOutcomeIsRepeatedOnlyIfKeysAreDistinct() {
-    script.add(UNKNOWN);
-    assertThatThrownBy(() -> load(BulkWriter.of(client), "a", "a1", "a", "a2"))
-        .isInstanceOf(BulkWriter.Stopped.class)
-        .hasCauseInstanceOf(UnknownOutcomeException.class);
+  void anUnknownWriteWithNoVersionIsNeverRepeated() {
+    for (Condition condition :
+        List.of(Condition.always(), Condition.ifAbsent(), Condition.ifPresent())) {
+      for (BulkWriter writer : List.of(BulkWriter.of(client), BulkWriter.ofDistinctKeys(client))) {
+        script.add(UNKNOWN);
+        assertThatThrownBy(() -> outcomeOf(writer, condition))
+            .isInstanceOf(BulkWriter.Stopped.class)
+            .hasCauseInstanceOf(UnknownOutcomeException.class);
+      }
+    }
+    assertThat(sent).hasSize(6);
+  }
 
+  @Test
+  void anUnknownWriteIsRepeatedIfItHasAVersionOrIsALoaders() {
     script.add(UNKNOWN);
-    load(BulkWriter.ofDistinctKeys(client), "b", "b1");
-    assertThat(sent).containsExactly("a1", "b1", "b1");
+    assertThat(outcomeOf(BulkWriter.ofDistinctKeys(client), IF_VERSION))
+        .isInstanceOf(WriteOutcome.Committed.class);
+    script.add(UNKNOWN);
+    assertThat(outcomeOf(BulkWriter.ofLoader(client), Condition.ifAbsent()))
+        .isInstanceOf(WriteOutcome.Committed.class);
+    assertThat(sent).hasSize(4);
   }
 
   @Test
   void aWriteStaysUnknownThoughItsRepeatIsRefusedOrMeetsAConflict() {
     script.addAll(List.of(UNKNOWN, new WriteOutcome.Refused(Reason.DENIED, "no right")));
-    assertThatThrownBy(() -> load(BulkWriter.ofDistinctKeys(client), "a", "a1"))
+    assertThatThrownBy(() -> outcomeOf(BulkWriter.ofDistinctKeys(client), IF_VERSION))
         .hasCauseInstanceOf(UnknownOutcomeException.class);
 
-    script.addAll(List.of(UNKNOWN, new WriteOutcome.Conflict(new Version(1))));
+    script.addAll(List.of(UNKNOWN, new WriteOutcome.Conflict(new Version(2))));
+    assertThat(outcomeOf(BulkWriter.ofDistinctKeys(client), IF_VERSION)).isEqualTo(UNKNOWN);
+  }
+
+  private static WriteOutcome outcomeOf(BulkWriter writer, Condition condition) {
     List<WriteOutcome> ended = new ArrayList<>();
-    try (BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
-      writer.put(Key.of("b"), Bytes.EMPTY, Condition.ifAbsent(), ended::add);
+    try (writer) {
+      writer.put(Key.of("a"), Bytes.EMPTY, condition, ended::add);
     }
-    assertThat(ended).containsExactly(UNKNOWN);
+    assertThat(ended).hasSize(1);
+    return ended.get(0);
   }
 
   @Test

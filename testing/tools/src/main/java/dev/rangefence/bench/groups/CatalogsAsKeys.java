@@ -64,7 +64,7 @@ record CatalogsAsKeys(RangefenceClient client, List<Long> serverPids) implements
         client.commit(batch);
       }
     }
-    try (BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
+    try (BulkWriter writer = BulkWriter.of(client)) {
       realm.memberships().forEach(membership -> writer.put(keyOf(membership), Bytes.EMPTY));
     }
   }
