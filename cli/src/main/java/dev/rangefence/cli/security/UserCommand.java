@@ -1,5 +1,7 @@
 package dev.rangefence.cli.security;
 
+import java.net.URI;
+import picocli.CommandLine.Mixin;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.Keyring;
 import dev.rangefence.core.link.Right;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Edits a keyring's list of users. Secrets go into files, and are never printed. */
+/** Edits a keyring's list of users. Secrets go into files, and are never printed. A change that withdraws anything succeeds only once every node enforces it. */
 @Command(
     name = "user",
     description = "Add, remove and list the users of a cluster with TLS.",
@@ -26,6 +28,7 @@ import picocli.CommandLine.Parameters;
       UserCommand.Add.class,
       UserCommand.Rotate.class,
       UserCommand.Remove.class,
+      UserCommand.Confirm.class,
       UserCommand.Show.class
     })
 public final class UserCommand {
@@ -40,14 +43,28 @@ public final class UserCommand {
       return new Keyring(folder != null ? folder : target.folder().resolve("tls"));
     }
 
-    void remind() {
-      Path users = keyring().path().resolve("users");
-      System.out.println("Nodes on other machines need " + users + " in their --tls folder.");
+  }
+
+  abstract static class Change extends OnKeyring {
+    @Mixin private NodesOption nodes;
+
+    /** Makes the change, and says whether a node that lacks it would admit too much. */
+    abstract boolean change() throws IOException;
+
+    @Override
+    protected final void run() throws IOException {
+      List<URI> asked = nodes.of(keyring());
+      if (keyring().alone(this::change)) {
+        nodes.requireInForce(keyring(), asked);
+      } else {
+        Path users = keyring().path().resolve("users");
+        System.out.println("Nodes on other machines need " + users + " in their --tls folder.");
+      }
     }
   }
 
   @Command(name = "add", description = "Add a user, with a new secret.")
-  static final class Add extends OnKeyring {
+  static final class Add extends Change {
     @Parameters(paramLabel = "NAME", description = "The user's name.")
     private String name;
 
@@ -73,17 +90,16 @@ public final class UserCommand {
     private boolean replace;
 
     @Override
-    protected void run() throws IOException {
+    boolean change() throws IOException {
       if (prefixes.contains("")) {
         throw new IllegalArgumentException("an empty --prefix would allow every key");
       }
-      TlsFolder credentials = keyring().alone(this::add);
-      System.out.println("--credentials for " + name + ": " + credentials.path());
-      remind();
+      UsersFile.User old = keyring().users().get(name);
+      System.out.println("--credentials for " + name + ": " + add(old).path());
+      return old != null;
     }
 
-    private TlsFolder add() throws IOException {
-      UsersFile.User old = keyring().users().get(name);
+    private TlsFolder add(UsersFile.@Nullable User old) throws IOException {
       if (old != null && !replace) {
         throw new CommandFailure(Exit.REFUSED, "the user '" + name + "' exists; see --replace");
       } else if (old != null && prefixes.isEmpty() && !old.prefixes().isEmpty()) {
@@ -95,7 +111,7 @@ public final class UserCommand {
   }
 
   @Command(name = "rotate", description = "Give a user a second secret, or end its first.")
-  static final class Rotate extends OnKeyring {
+  static final class Rotate extends Change {
     @Parameters(paramLabel = "NAME", description = "The user's name.")
     private String name;
 
@@ -103,42 +119,44 @@ public final class UserCommand {
     private boolean finish;
 
     @Override
-    protected void run() throws IOException {
-      keyring()
-          .alone(this::rotate)
-          .ifPresent(
-              folder -> System.out.println("--credentials for " + name + ": " + folder.path()));
-      remind();
-    }
-
-    private Optional<TlsFolder> rotate() throws IOException {
+    boolean change() throws IOException {
       UsersFile.User user = keyring().users().get(name);
       if (user == null) {
         throw new CommandFailure(Exit.NO, "there is no user '" + name + "'");
       } else if (finish) {
         keyring().finishRotation(name);
-        return Optional.empty();
+        return true;
       } else if (user.isRotating()) {
         throw new CommandFailure(
             Exit.REFUSED, "'" + name + "' has two secrets already; see --finish");
       }
-      return Optional.of(keyring().beginRotation(name, user));
+      TlsFolder credentials = keyring().beginRotation(name, user);
+      System.out.println("--credentials for " + name + ": " + credentials.path());
+      return false;
     }
   }
 
   @Command(
       name = "remove",
       description = "Remove a user, also from the connections that it has open.")
-  static final class Remove extends OnKeyring {
+  static final class Remove extends Change {
     @Parameters(paramLabel = "NAME", description = "The user's name.")
     private String name;
 
     @Override
-    protected void run() throws IOException {
+    boolean change() throws IOException {
       if (!keyring().removeUser(name)) {
         throw new CommandFailure(Exit.NO, "there is no user '" + name + "'");
       }
-      remind();
+      return true;
+    }
+  }
+
+  @Command(name = "confirm", description = "Wait until every node enforces the keyring's users.")
+  static final class Confirm extends Change {
+    @Override
+    boolean change() {
+      return true;
     }
   }
 

@@ -51,7 +51,7 @@ public final class FileAccounts implements Accounts {
   private final Map<Credentials, Account> accounts = new ConcurrentHashMap<>();
 
   private final Set<String> names = ConcurrentHashMap.newKeySet();
-  private Map<String, User> present = Map.of();
+  private volatile Map<String, User> present = Map.of();
   private @Nullable String textInForce;
   private volatile Optional<String> problem = Optional.empty();
 
@@ -79,6 +79,11 @@ public final class FileAccounts implements Accounts {
 
   private @Nullable Account accountOf(Login login) {
     return accounts.get(new Credentials(login.user(), UsersFile.hash(login.secret())));
+  }
+
+  /** Of the users in force. Any thread may ask. */
+  String fingerprint() {
+    return UsersFile.fingerprint(present);
   }
 
   /** Why the file is not in force as it stands. Any thread may ask. */
@@ -122,7 +127,6 @@ public final class FileAccounts implements Accounts {
   }
 
   private void adopt(Map<String, User> users) {
-    present = users;
     names.addAll(users.keySet());
     accounts.forEach((credentials, account) -> {
       User now = users.get(credentials.user());
@@ -135,5 +139,6 @@ public final class FileAccounts implements Accounts {
         accounts.computeIfAbsent(new Credentials(name, hash), _ -> new Account()).follow(user);
       }
     });
+    present = users; // Last, since its fingerprint tells operators that these users are in force.
   }
 }

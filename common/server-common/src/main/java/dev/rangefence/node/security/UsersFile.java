@@ -35,6 +35,9 @@ import java.util.stream.Stream;
  * keys, so whatever could be read in two ways is a mistake.
  */
 public final class UsersFile {
+  /** Where a node's HTTP port gives the {@link #fingerprint} of the list that it enforces. */
+  public static final String PAGE = "/health/users";
+
   private static final String HEADER = "rangefence-users 1";
 
   /** Shows that the file is whole. Nodes may read it in the middle of a copy. */
@@ -205,13 +208,22 @@ public final class UsersFile {
   }
 
   public static void write(Path file, Map<String, User> users) throws IOException {
+    PrivateFiles.replace(file, format(users));
+  }
+
+  /** The same for two lists only if they admit the same. Secrets' hashes keep it from a guess. */
+  public static String fingerprint(Map<String, User> users) {
+    return hash(format(new TreeMap<>(users)));
+  }
+
+  private static String format(Map<String, User> users) {
     StringBuilder text = new StringBuilder(HEADER).append('\n');
     users.forEach((name, user) -> {
       text.append(name + " " + user.rightsText() + " " + String.join(",", user.secretHashes()));
       user.prefixes().forEach(prefix -> text.append(' ').append(URLEncoder.encode(prefix, UTF_8)));
       text.append('\n');
     });
-    PrivateFiles.replace(file, text + END + "\n");
+    return text + END + "\n";
   }
 
   static String hash(String secret) {

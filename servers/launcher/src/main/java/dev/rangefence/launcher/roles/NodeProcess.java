@@ -2,6 +2,9 @@ package dev.rangefence.launcher.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.rangefence.node.security.UsersFile;
+import dev.rangefence.node.http.HttpEndpoint.Audience;
+import dev.rangefence.node.http.Response;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Role;
@@ -82,6 +85,12 @@ final class NodeProcess {
     }
 
     monitoring.serve(http, host);
+    if (reloader != null) {
+      http.serve(
+          UsersFile.PAGE,
+          Audience.ANYONE,
+          () -> Response.text(200, reloader.usersFingerprint() + "\n"));
+    }
     http.listen(httpAddress);
     if (reloader != null) {
       reloader.start();
