@@ -70,13 +70,25 @@ final class AdminRequests {
               .leaderTerm
               .commit(new Command.TakeFloor())
               .thenApply(token -> new AdminMessage.Floor(new Token(token)));
-      case AdminMessage.AcceptLoss accept ->
-          reply(
-              leader.history == null
-                  ? new Refused("this cluster does not keep its data in PostgreSQL")
-                  : leader.history.acceptLoss(accept));
+      case AdminMessage.AcceptLoss accept -> reply(acceptLoss(accept));
       default -> reply(new Refused("that is not a request"));
     };
+  }
+
+  /**
+   * A loss may take the record of a load's source with it. A paused run of that source could then
+   * add keys to another's load, so a closed cluster gives up nothing.
+   */
+  private AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
+    if (leader.history == null) {
+      return new Refused("this cluster does not keep its data in PostgreSQL");
+    } else if (leader.state.closed()) {
+      return new Refused(
+          "the cluster is closed, so its keys are still in their source. Bring back the database"
+              + " that has the commits, or load the source again with an empty database and"
+              + " controllers on empty folders");
+    }
+    return leader.history.acceptLoss(request);
   }
 
   /** Whether {@code request} would start a move, and so be answered only after its commits. */
