@@ -106,9 +106,13 @@ public final class ClusterAccess implements AutoCloseable {
     if (local) {
       return nodes;
     }
-    About.Answer first = Poll.of(nodes, this::about).agreedAnswer(!cluster.isEmpty());
+    About.Answer first = Poll.of(nodes, this::about).agreedAnswer(isNamed());
     List<Address> given = first.role() == Role.CONTROLLER ? nodes : List.of();
     return Stream.concat(given.stream(), first.controllers().stream()).distinct().toList();
+  }
+
+  private boolean isNamed() {
+    return !cluster.isEmpty() || idOnDisks.get().isPresent();
   }
 
   public synchronized StorageAdmin storage() {
@@ -127,7 +131,7 @@ public final class ClusterAccess implements AutoCloseable {
     if (!cacheServers.get().isEmpty()) {
       return clientBuilder(cacheServers.get()).cluster(cluster);
     }
-    About.Answer first = Poll.of(nodes, this::about).agreedAnswer(!cluster.isEmpty());
+    About.Answer first = Poll.of(nodes, this::about).agreedAnswer(isNamed());
     List<Address> seeds = first.cacheServers();
     if (seeds.isEmpty()) {
       seeds = Poll.of(first.controllers(), this::about).cacheServers();

@@ -1,5 +1,6 @@
 package dev.rangefence.cluster;
 
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.Address;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.security.TlsFolder;
@@ -41,14 +42,15 @@ public final class ConnectOptions {
     return open("");
   }
 
-  /** Refuses a cluster of another name than {@code cluster}, unless that is empty. */
+  /** Refuses a cluster of another name or id than {@code cluster}, unless that is empty. */
   public ClusterAccess open(String cluster) {
     TlsFolder login = credentials();
+    Optional<ClusterId> id = Optional.of(cluster).filter(ClusterId::isId).map(ClusterId::parse);
     return new ClusterAccess(
-        cluster,
+        id.isPresent() ? "" : cluster,
         addresses(),
         List::of,
-        Optional::empty,
+        () -> id,
         login == null ? Security.none() : login.forClient(),
         false);
   }

@@ -16,6 +16,7 @@ public final class AcceptLossCommand extends TargetedCommand {
 
   @Override
   protected void run() {
+    target.requireNamed();
     AdminClient admin = target.admin();
     AdminMessage.Loss loss = admin.loss().join().orElse(null);
     if (loss == null) {

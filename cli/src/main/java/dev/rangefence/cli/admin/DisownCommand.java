@@ -19,6 +19,7 @@ public final class DisownCommand extends TargetedCommand {
 
   @Override
   protected void run() {
+    target.requireNamed();
     StorageAdmin storage = target.storage();
     PlacementMessage.Disputed dispute = storage.dispute().join();
     if (dispute.evidence().isEmpty()) {

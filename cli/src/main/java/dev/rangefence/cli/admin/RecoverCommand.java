@@ -34,6 +34,7 @@ public final class RecoverCommand extends TargetedCommand {
 
   @Override
   protected void run() throws IOException {
+    target.requireNamed();
     if (target.isLocal()) {
       startControllers(target.local());
     }

@@ -68,6 +68,9 @@ public final class RestoreCommand extends TargetedCommand {
 
   @Override
   protected void run() throws IOException {
+    if (!checkOnly) {
+      target.requireNamed();
+    }
     if (abandon
         && path == null
         && !checkOnly

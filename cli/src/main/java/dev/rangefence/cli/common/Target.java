@@ -1,5 +1,7 @@
 package dev.rangefence.cli.common;
 
+import dev.rangefence.core.link.ClusterId;
+import java.util.Optional;
 import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
@@ -41,8 +43,10 @@ public final class Target {
 
   @Option(
       names = "--cluster",
-      paramLabel = "NAME",
-      description = "Refuse a cluster of any other name.")
+      paramLabel = "NAME|ID",
+      description =
+          "Refuse any other cluster. With --connect, a command that loads or gives up data needs"
+              + " it.")
   private String cluster = "";
 
   @Option(names = "--config", paramLabel = "FILE", description = "A file that sets the above.")
@@ -84,12 +88,28 @@ public final class Target {
     return local;
   }
 
+  /** For a command that loads or gives up data: an address alone may lead to any cluster. */
+  public void requireNamed() {
+    if (cluster.isEmpty() && !isLocal()) {
+      throw new IllegalArgumentException(
+          "say which cluster is meant, with --cluster and either its nodes' setting 'cluster'"
+              + " ('rangefence' unless you set it) or the id that 'rangefence status' shows");
+    }
+  }
+
+  /** An id names no cluster that is yet to be founded. */
+  public boolean isNamedById() {
+    return ClusterId.isId(cluster);
+  }
+
   public ClusterAccess access() {
     if (access == null) {
       TlsFolder user = remote.credentials();
       if (!isLocal()) {
         access = remote.open(cluster);
-      } else if (!cluster.isEmpty() && !cluster.equals(local().name())) {
+      } else if (!cluster.isEmpty()
+          && !cluster.equals(local().name())
+          && !local().access().clusterId().equals(Optional.of(cluster))) {
         throw new CommandFailure(
             Exit.REFUSED,
             "the cluster in %s is '%s', not '%s'".formatted(folder, local().name(), cluster));

@@ -108,6 +108,7 @@ public final class ImportCommand extends TargetedCommand {
 
   @Override
   protected void run() throws IOException {
+    target.requireNamed();
     if (ifAbsent && overwrite) {
       throw new IllegalArgumentException("give either --if-absent or --overwrite, not both");
     }

@@ -107,6 +107,10 @@ public final class Load {
   public static boolean run(
       Target target, Duration timeout, Plan plan, Progress progress, Filler filler) {
     boolean founded = target.admin().isCreated().join();
+    if (!founded && target.isNamedById()) {
+      throw new CommandFailure(
+          Exit.REFUSED, "these nodes have no cluster yet, and so no id: give --cluster its name");
+    }
     target.admin().create(true).join();
     Load load;
     try {

@@ -17,9 +17,13 @@ public record ClusterId(long foundedMillis, long random) {
     return new ClusterId(wallMillis, random.nextLong());
   }
 
+  public static boolean isId(String text) {
+    return TEXT.matcher(text).matches();
+  }
+
   /** Reads what {@link #toString} wrote. */
   public static ClusterId parse(String text) {
-    if (!TEXT.matcher(text).matches()) {
+    if (!isId(text)) {
       throw new IllegalArgumentException("not a cluster id: '" + text + "'");
     }
     return new ClusterId(
