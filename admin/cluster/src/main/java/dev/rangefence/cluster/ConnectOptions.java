@@ -1,7 +1,7 @@
 package dev.rangefence.cluster;
 
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.security.TlsFolder;
 import java.nio.file.Path;

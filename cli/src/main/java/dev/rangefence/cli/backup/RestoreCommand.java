@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,11 +70,7 @@ public final class RestoreCommand extends TargetedCommand {
     if (!checkOnly) {
       target.requireNamed();
     }
-    if (abandon
-        && path == null
-        && !checkOnly
-        && chosen == null
-        && share.equals(Share.ALL)) {
+    if (abandon && path == null && !checkOnly && chosen == null && share.equals(Share.ALL)) {
       abandon();
     } else if (!abandon && path != null) {
       use(new BackupFolder(path));

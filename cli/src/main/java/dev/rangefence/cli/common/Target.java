@@ -1,7 +1,5 @@
 package dev.rangefence.cli.common;
 
-import dev.rangefence.core.link.ClusterId;
-import java.util.Optional;
 import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
@@ -10,6 +8,7 @@ import dev.rangefence.cluster.ConnectOptions;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.LayeredSettings;
@@ -17,6 +16,7 @@ import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.store.directory.StorageAdmin;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;

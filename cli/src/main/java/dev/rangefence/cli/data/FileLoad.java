@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.core.Interval;
 import dev.rangefence.load.KeyCensus;
-import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.codec.digest.DigestUtils;
 

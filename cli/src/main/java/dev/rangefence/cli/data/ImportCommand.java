@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.rangefence.core.Version;
 import dev.rangefence.cli.common.FileFailures;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.LineReader.Entry;
@@ -15,6 +14,7 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.RefusedException;
 import dev.rangefence.client.WriteException;
 import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;

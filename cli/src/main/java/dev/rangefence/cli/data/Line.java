@@ -75,7 +75,8 @@ record Line(
   static Line of(Key key, Version version) {
     Line whole = of(key, Bytes.EMPTY, version);
     String absence = version.isAbsent() ? Long.toString(version.encode()) : null;
-    return new Line(whole.key, whole.keyBase64, null, null, whole.version, absence, null, null, null);
+    return new Line(
+        whole.key, whole.keyBase64, null, null, whole.version, absence, null, null, null);
   }
 
   /** A key that has no value, with the version on which a write can depend. */

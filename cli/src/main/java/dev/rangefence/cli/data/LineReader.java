@@ -1,6 +1,5 @@
 package dev.rangefence.cli.data;
 
-import dev.rangefence.core.Version;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,6 +13,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.core.internal.Limits;
 import java.io.IOException;
@@ -102,7 +102,7 @@ final class LineReader {
             throw new IllegalArgumentException(GatewayKeys.RESERVED);
           }
           return new Entry(
- key, fields.toValue(), line, entries, fields.toVersion(), fields.cluster());
+              key, fields.toValue(), line, entries, fields.toVersion(), fields.cluster());
         }
         line = 0;
       }

@@ -1,6 +1,5 @@
 package dev.rangefence.cli.data;
 
-import java.util.function.IntFunction;
 import dev.rangefence.cli.admin.Owners;
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.client.BulkWriter;
@@ -26,14 +25,12 @@ import dev.rangefence.load.ReadBack;
 import dev.rangefence.load.Versions;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
@@ -66,11 +63,7 @@ public final class Load {
    * @param names of the share's pieces: the same in two runs only if their keys and values are
    */
   public record Plan(
-      String source,
-      IntFunction<String> names,
-      int pieces,
-      Share share,
-      boolean compression) {}
+      String source, IntFunction<String> names, int pieces, Share share, boolean compression) {}
 
   /** Calls {@link Load#piece} for the piece of this number. */
   public interface Filler {

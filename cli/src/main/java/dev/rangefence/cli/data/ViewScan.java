@@ -2,8 +2,8 @@ package dev.rangefence.cli.data;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.rangefence.core.Interval;
 import dev.rangefence.client.Page.Item;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;

@@ -1,7 +1,5 @@
 package dev.rangefence.cli.security;
 
-import java.net.URI;
-import picocli.CommandLine.Mixin;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.Keyring;
 import dev.rangefence.core.link.Right;
@@ -11,16 +9,20 @@ import dev.rangefence.launcher.Output;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.UsersFile;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Edits a keyring's list of users. Secrets go into files, and are never printed. A change that withdraws anything succeeds only once every node enforces it. */
+/**
+ * Edits a keyring's list of users. Secrets go into files, and are never printed. A change that
+ * withdraws anything succeeds only once every node enforces it.
+ */
 @Command(
     name = "user",
     description = "Add, remove and list the users of a cluster with TLS.",
@@ -42,7 +44,6 @@ public final class UserCommand {
     Keyring keyring() {
       return new Keyring(folder != null ? folder : target.folder().resolve("tls"));
     }
-
   }
 
   abstract static class Change extends OnKeyring {

@@ -24,7 +24,8 @@ class LastLinesTest {
     List<Entry> entries = new ArrayList<>();
     Map<Key, Entry> last = new HashMap<>();
     for (int number = 1; number <= 20_000; number++) {
-      Entry entry = new Entry(Key.of("k" + random.nextInt(15_000)), Bytes.EMPTY, 1, number, null, null);
+      Entry entry =
+          new Entry(Key.of("k" + random.nextInt(15_000)), Bytes.EMPTY, 1, number, null, null);
       entries.add(entry);
       last.put(entry.key(), entry);
       lines.note(entry);

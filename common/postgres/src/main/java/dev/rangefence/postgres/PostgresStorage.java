@@ -2,8 +2,6 @@ package dev.rangefence.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.rangefence.store.backup.BackupMessage;
-import java.util.function.Function;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Compression;
@@ -13,6 +11,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.history.Choice;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
@@ -25,6 +24,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package dev.rangefence.store;
 
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.backup.BackupMessage;
-import java.util.function.Function;
-import dev.rangefence.core.link.ClusterId;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Storage that is not reached through Rangefence's handshake, and so keeps and checks the cluster's

@@ -1,6 +1,5 @@
 package dev.rangefence.client;
 
-import java.util.function.Predicate;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.util.LinkedHashMap;
@@ -9,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 
 /**
  * Loads many keys as fast as the cluster takes them, from one thread, which it blocks meanwhile.
@@ -179,11 +178,7 @@ public final class BulkWriter implements AutoCloseable {
     /** Published by the completion of {@link #first}. */
     long tookNanos;
 
-    Write(
-        Key key,
-        Bytes value,
-        Condition condition,
-        Consumer<WriteOutcome> onEnd) {
+    Write(Key key, Bytes value, Condition condition, Consumer<WriteOutcome> onEnd) {
       this.key = key;
       this.value = value;
       this.condition = condition;

@@ -2,7 +2,6 @@ package dev.rangefence.cache;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.stats.FailedWrites;
 import dev.rangefence.cache.warmup.Rehearsal;
@@ -16,6 +15,7 @@ import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.FrontedStore;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
 import java.util.List;

@@ -3,11 +3,9 @@ package dev.rangefence.storage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Receiver;
-import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Consensus;

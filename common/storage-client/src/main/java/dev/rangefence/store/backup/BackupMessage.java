@@ -1,15 +1,13 @@
 package dev.rangefence.store.backup;
 
-import dev.rangefence.core.link.Audit;
-import dev.rangefence.core.link.Peer;
-import dev.rangefence.core.link.Right;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
@@ -17,6 +15,8 @@ import dev.rangefence.store.Stored;
 import dev.rangefence.store.directory.StorageAdminException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * What a backup or an export asks of a storage node, or of a cache server if the keys are in

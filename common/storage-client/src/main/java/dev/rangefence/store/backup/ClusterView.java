@@ -2,7 +2,6 @@ package dev.rangefence.store.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Consumer;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**

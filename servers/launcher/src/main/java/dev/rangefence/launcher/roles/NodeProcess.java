@@ -2,9 +2,6 @@ package dev.rangefence.launcher.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.rangefence.node.security.UsersFile;
-import dev.rangefence.node.http.HttpEndpoint.Audience;
-import dev.rangefence.node.http.Response;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Role;
@@ -16,8 +13,11 @@ import dev.rangefence.node.HostSettings;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.node.http.HttpEndpoint;
+import dev.rangefence.node.http.HttpEndpoint.Audience;
+import dev.rangefence.node.http.Response;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.TlsReloader;
+import dev.rangefence.node.security.UsersFile;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
