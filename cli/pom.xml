@@ -46,11 +46,6 @@
       <version>1.28.0</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-collections4</artifactId>
-      <version>4.6.0</version>
-    </dependency>
-    <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-wire</artifactId>
       <type>test-jar</type>

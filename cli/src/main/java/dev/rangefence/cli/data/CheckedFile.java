@@ -66,9 +66,7 @@ final class CheckedFile implements Load.Keys {
 
   private LastLines lastLines() throws IOException {
     if (lastLines == null) {
-      LastLines found = new LastLines(entries);
-      read(found::note);
-      lastLines = found;
+      lastLines = new LastLines(entries, this::read);
     }
     return lastLines;
   }

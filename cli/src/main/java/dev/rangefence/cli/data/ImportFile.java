@@ -46,9 +46,7 @@ record ImportFile(String name, Opener opener, boolean partial) {
 
   /** A run that stops then leaves no value that the file replaces, for the next one to keep. */
   Predicate<Entry> lastLines(long entries, String stateIfWrong) throws IOException {
-    LastLines last = new LastLines(entries);
-    read(last::note, stateIfWrong);
-    return last::isLast;
+    return new LastLines(entries, taker -> read(taker, stateIfWrong))::isLast;
   }
 
   String changed() {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -127,14 +128,27 @@ final class LineReader {
     return new IllegalArgumentException(source + " is gzip, but cut short or damaged", cause);
   }
 
+  /** Jackson's own messages quote the input, and only their start tells these causes apart. */
   private static String problem(JsonProcessingException failure) {
-    return switch (failure) {
+    Throwable cause = ExceptionUtils.getRootCause(failure);
+    String message = String.valueOf(cause.getMessage());
+    return switch (cause) {
       case UnrecognizedPropertyException e -> "unknown field \"" + e.getPropertyName() + "\"";
-      case Exception e
-          when e instanceof StreamConstraintsException
-              || e.getCause() instanceof StreamConstraintsException ->
-          "a field is over the limit of 16 MiB";
-      case JsonParseException _ -> "not valid JSON in UTF-8, or a field appears twice";
+      case StreamConstraintsException _ when message.contains("nesting depth") ->
+          "the value is nested over 1,000 deep. Give it as a string";
+      case StreamConstraintsException _ when message.startsWith("Number value length") ->
+          "a number has over 1,000 digits. Give the value as a string";
+      case StreamConstraintsException _ when message.startsWith("Name length") ->
+          "a field's name is over 50,000 characters long. Give the value as a string";
+      case StreamConstraintsException _ -> "a field is over the limit of 16 MiB";
+      case JsonParseException _ when message.startsWith("Duplicate field") ->
+          "a field appears twice in one object";
+      case JsonParseException _ when message.startsWith("Non-standard token") ->
+          "not valid JSON, which has no NaN or Infinity";
+      case JsonParseException _ when message.startsWith("Invalid UTF-8") ->
+          "not valid JSON in UTF-8: the file has another encoding";
+      case JsonEOFException _ -> "not valid JSON: the input ends in the middle of it";
+      case JsonParseException _ -> "not valid JSON in UTF-8";
       default -> "expected a line of {\"key\": \"...\", \"value\": \"...\"} in UTF-8";
     };
   }

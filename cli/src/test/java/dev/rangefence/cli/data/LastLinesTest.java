@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,12 +16,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LastLinesTest {
-  /** The smaller filter takes nearly every key for a repeat. */
+  /** The larger number gives many buckets. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 20_000})
-  void exactlyTheLastEntryOfEachKeyCounts(int expectedEntries) {
+  @ValueSource(ints = {1, 2_000_000})
+  void exactlyTheLastEntryOfEachKeyCounts(int expectedEntries) throws IOException {
     Random random = new Random(1);
-    LastLines lines = new LastLines(expectedEntries);
     List<Entry> entries = new ArrayList<>();
     Map<Key, Entry> last = new HashMap<>();
     for (int number = 1; number <= 20_000; number++) {
@@ -28,8 +28,8 @@ class LastLinesTest {
           new Entry(Key.of("k" + random.nextInt(15_000)), Bytes.EMPTY, 1, number, null, null);
       entries.add(entry);
       last.put(entry.key(), entry);
-      lines.note(entry);
     }
+    LastLines lines = new LastLines(expectedEntries, entries::forEach);
 
     entries.removeIf(entry -> !lines.isLast(entry));
     assertThat(new HashSet<>(entries)).isEqualTo(new HashSet<>(last.values()));
