@@ -26,7 +26,7 @@ place() {
 configure() {
   printf '%s\n' "cluster = audit" "controllers = $(list_of "$@")" "cache-servers = $caches" "initial-storage = 3" \
     "memory = 32m" "block-cache = 16m" "threads = 2" "${settings[@]}" >"$work/rangefence.conf"
-  target=(--connect "$(list_of "$@")" --credentials "$keyring/clients/admin")
+  target=(--cluster audit --connect "$(list_of "$@")" --credentials "$keyring/clients/admin")
 }
 
 launch() {
@@ -99,6 +99,14 @@ strike() {
 }
 
 user() { "$launcher" user "$@" --keyring "$keyring" >>"$record/commands.log" 2>&1; }
+# withdraw ARGUMENT... Like user, for a change that every running node must confirm.
+withdraw() {
+  local node all=
+  for node in "${!pids[@]}"; do
+    [[ $node != @(controller|storage|cache|gateway)-* ]] || all+=,127.0.0.1:$((ports[$node] + 1))
+  done
+  user "$@" --nodes "${all#,}"
+}
 issue_certificates() { "$launcher" certs "$keyring" --hosts localhost >>"$record/commands.log" 2>&1; }
 
 add_users() {

@@ -42,9 +42,9 @@ revoke_users() {
   give mostly:0 app-1
   give mostly:1 cache-1
   give mostly:2 cache-2
-  user remove removed
+  withdraw remove removed
   event revoked "$(now)" removed
-  user rotate rotated --finish
+  withdraw rotate rotated --finish
   event revoked "$(now)" rotated
   expect_exit 3 as_user reader move probe:0 --to cache-1
   expect_exit 3 as_user tenant export "$work/forbidden.jsonl"

@@ -238,7 +238,14 @@ final class ClosedClusterIT {
         CompletableFuture.supplyAsync(() ->
             Cli.rangefence()
                 .reading(GRANTS.getBytes(UTF_8))
-                .run("import", "--connect", controller, "--timeout", "2m"));
+                .run(
+                    "import",
+                    "--connect",
+                    controller,
+                    "--cluster",
+                    cluster.name(),
+                    "--timeout",
+                    "2m"));
     Waiting.until(
         Duration.ofMinutes(1),
         () -> job.isDone() || cluster.admin().isCreated().exceptionally(_ -> false).join());

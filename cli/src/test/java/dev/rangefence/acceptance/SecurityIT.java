@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.file.PathUtils;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -176,6 +177,39 @@ class SecurityIT {
             CLUSTER.node("storage-1").address(),
             new StorageMessage.ToGroup(1, new StorageMessage.Read(KEY, false)),
             PATIENCE);
+  }
+
+  @Test
+  void aWithdrawalSucceedsOnlyOnceEveryNodeEnforcesIt() {
+    LocalNode gateway = CLUSTER.nodes(Role.GATEWAY).getFirst();
+    String http = gateway.http("/").getAuthority();
+    ADMIN.ok("user", "add", "fading", "--rights", "read,write");
+    gateway.pause();
+    try {
+      ADMIN
+          .run("user", "add", "fading", "--rights", "read", "--replace", "--timeout=1s")
+          .fails(4, http);
+      ADMIN.ok("user", "rotate", "fading");
+      ADMIN.run("user", "rotate", "fading", "--finish", "--timeout=1s").fails(4, http);
+      ADMIN.run("user", "remove", "fading", "--timeout=1s").fails(4, http, "user confirm");
+    } finally {
+      gateway.resume();
+    }
+    ADMIN.ok("user", "confirm");
+  }
+
+  /** The nodes read the cluster's own keyring, so the copy's list never reaches them. */
+  @Test
+  void aRemovalFailsWhileANodeHasAnOlderList(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(KEYRING.path(), copy);
+    String http = CLUSTER.nodes(Role.GATEWAY).getFirst().http("/").getAuthority();
+    String keyring = "--keyring=" + copy;
+    ADMIN.ok("user", "confirm", keyring, "--nodes", http);
+
+    ADMIN.run("user", "remove", "reader", keyring).fails(4, "--nodes");
+    ADMIN
+        .run("user", "remove", "writer", keyring, "--nodes", http, "--timeout", "1s")
+        .fails(4, http + " has another");
   }
 
   @Test

@@ -135,7 +135,7 @@ final class SharedJobsIT {
   }
 
   private static List<String> exportOf(Cli from) {
-    return from.ok("export").out().replaceAll("\"version\":[^,}]*", "").lines().toList();
+    return from.ok("export").out().replaceAll("\"(version|cluster)\":[^,}]*", "").lines().toList();
   }
 
   private static void together(Runnable one, Runnable other) {

@@ -74,8 +74,32 @@ class WholeJobIT {
   }
 
   @Test
-  @ExpectedToFail("nothing tells the command which cluster was meant")
-  void norDoesItIfItIsTheOnlyOne() {
+  void aCommandThatLoadsOrGivesUpDataNeedsItsClustersNameOrId() throws IOException {
+    Cli unnamed = Cli.rangefence().with("RANGEFENCE_CONNECT", address(SCRATCH, Role.CONTROLLER));
+    Path file = Files.writeString(folder.resolve("loaded"), line("loaded", "v"));
+    unnamed.run("import", file, "--overwrite").fails(2, "--cluster");
+    unnamed.run("restore", folder).fails(2, "--cluster");
+    unnamed.run("restore", "--abandon").fails(2, "--cluster");
+    for (String repair : List.of("recover", "accept-loss", "disown")) {
+      unnamed.run(repair, "--yes").fails(2, "--cluster");
+    }
+    String realId = REAL.access().clusterId().orElseThrow();
+    for (String other : List.of(REAL.name(), realId)) {
+      unnamed.run("import", file, "--overwrite", "--cluster", other).fails(3, other);
+      Cli.on(SCRATCH).run("import", file, "--overwrite", "--cluster", other).fails(3, other);
+    }
+    Cli.on(SCRATCH).run("get", "loaded").exits(1);
+
+    String id = SCRATCH.access().clusterId().orElseThrow();
+    unnamed.ok("import", file, "--overwrite", "--cluster", id);
+    Cli.on(SCRATCH).ok("get", "loaded", "--cluster", id);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells a put which cluster was meant",
+      withExceptions = AssertionError.class)
+  void aPutWithOneAddressAndNoNameReachesNoStranger() {
     Cli.rangefence().run("put", "alone", "v", "--connect", address(SCRATCH, Role.CONTROLLER));
 
     Cli.on(SCRATCH).run("get", "alone").exits(1);

@@ -196,8 +196,8 @@ public final class ExportCommand extends TargetedCommand {
       }
     } finally {
       view.close().join();
+      out.flush(); // So that a stream which is cut short ends with a whole line.
     }
-    out.flush();
     progress.report();
     if (!whole) {
       System.err.println("the export lacks " + Reconciliation.describe(view.missing()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.acceptance.Cli;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -66,6 +67,22 @@ class HalfRestoredIT {
     database.sql("alter table rangefence.objects add constraint stop check (value <> 'yes')");
     cli.run("restore", backups, "--timeout", "5s").fails(4, "run this again");
     database.sql("alter table rangefence.objects drop constraint stop");
+  }
+
+  @Test
+  void noLossIsAcceptedWhileTheClusterIsClosed() {
+    database.runClient("pg_dump", "-Fc", "-n", "rangefence", "-f", "dump", "postgres");
+    stopHalfway();
+    database.runClient("pg_restore", "--clean", "-d", "postgres", "dump");
+    LocalNode controller = cluster.nodes(Role.CONTROLLER).getFirst();
+    assertThat(
+            Waiting.until(
+                Duration.ofMinutes(1), () -> controller.problems().toString().contains("lacks")))
+        .isTrue();
+
+    cli.run("accept-loss", "--yes").fails(3, "is closed", "load the source again");
+
+    assertThat(controller.problems().toString()).contains("lacks");
   }
 
   @Test

@@ -52,7 +52,8 @@ class WithoutMissingIT {
 
   /** The export waits at its full pipe, a few pages in, while the last group loses its majority. */
   @Test
-  void anExportLeavesOutAGroupThatIsLostWhileItRuns(@TempDir Path folder) throws Exception {
+  void anExportFailsIfAGroupIsLostWhileItRunsAndTheNextLeavesItOut(@TempDir Path folder)
+      throws Exception {
     try (LocalCluster cluster =
             LocalCluster.temporary(
                 ClusterSpec.defaults()
@@ -74,15 +75,17 @@ class WithoutMissingIT {
               .builder("export", "--without-missing", "--timeout", "10s")
               .redirectError(log.toFile())
               .start();
-      List<String> lines = new ArrayList<>();
       try (BufferedReader out = export.inputReader()) {
-        lines.add(out.readLine());
-        doomed.forEach(name -> cluster.node(name).kill());
-        out.lines().forEach(lines::add);
+        assertThat(out.readLine()).contains("begin");
+        membersAt(before, Interval.ALL.last()).forEach(name -> cluster.node(name).kill());
+        cluster.node(membersAt(before, Interval.ALL.last()).getLast()).start();
+        assertThat(out.lines().filter(line -> line.contains("\"export\":")).count()).isZero();
       }
+      assertThat(export.waitFor()).as(Files.readString(log)).isEqualTo(3);
 
-      assertThat(export.waitFor()).as(Files.readString(log)).isZero();
-      assertThat(log).content().contains("the export lacks");
+      Cli.Result next = Cli.on(cluster).ok("export", "--without-missing");
+      assertThat(next.err()).contains("the export lacks");
+      List<String> lines = next.out().lines().toList();
       List<Key> exported = new ArrayList<>();
       ObjectMapper json = new ObjectMapper();
       for (String line : lines) {

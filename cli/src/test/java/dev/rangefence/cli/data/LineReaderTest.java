@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -41,9 +42,9 @@ class LineReaderTest {
   @Property(tries = 200)
   void anyBytesSurviveAnExportAndAnImport(@ForAll byte[] key, @ForAll byte[] value)
       throws IOException {
-    Line line = Line.of(Key.wrap(key), Bytes.wrap(value), new Version(1)).exported(1, true);
+    Line line = Line.of(Key.wrap(key), Bytes.wrap(value), new Version(1)).exported("id", 1, true);
     assertThat(read(new ObjectMapper().writeValueAsBytes(line)))
-        .containsExactly(new Entry(Key.wrap(key), Bytes.wrap(value), 1, 1));
+        .containsExactly(new Entry(Key.wrap(key), Bytes.wrap(value), 1, 1, new Version(1), "id"));
   }
 
   @ParameterizedTest
@@ -128,7 +129,8 @@ class LineReaderTest {
     List<String> lines = new ArrayList<>();
     for (int number = 1; number <= 4; number++) {
       Line line = Line.of(Key.of("k" + number), Bytes.EMPTY, new Version(1));
-      lines.add(new ObjectMapper().writeValueAsString(line.exported(number, number == 4)) + "\n");
+      lines.add(
+          new ObjectMapper().writeValueAsString(line.exported("id", number, number == 4)) + "\n");
     }
     String whole = String.join("", lines);
     assertThat(read((whole + GOOD + whole).getBytes(UTF_8))).hasSize(9);
@@ -212,12 +214,43 @@ class LineReaderTest {
   }
 
   @Test
+  void aRefusalOfAValueNamesItsCauseAndQuotesNothing() {
+    Map.of(
+            "{\"secret\": 1, \"secret\": 2}",
+            "twice",
+            "{\"secret\": NaN}",
+            "NaN or Infinity",
+            "[\"secret\", -Infinity]",
+            "NaN or Infinity",
+            "[".repeat(1100) + "]".repeat(1100),
+            "nested",
+            "[" + "1".repeat(1100) + "]",
+            "digits",
+            "{\"" + "secret".repeat(10_000) + "\": 1}",
+            "name",
+            "\"secret\", \"version\": \"0\"",
+            "version 0",
+            "\"secret",
+            "ends in the middle")
+        .forEach((value, cause) ->
+            assertThatThrownBy(
+                    () -> read(("{\"key\": \"k\", \"value\": " + value + "}").getBytes(UTF_8)))
+                .hasMessageContainingAll("line 1", cause)
+                .hasMessageNotContaining("secret"));
+  }
+
+  @Test
   void aValueThatIsJsonKeepsItsOrderAndItsNumbers() throws IOException {
     String line =
         "{\"value\": {\"b\": [1e3, 0.10, 9007199254740993], \"a\": null}, \"key\": \"k\"}";
     assertThat(read(line.getBytes(UTF_8)))
         .containsExactly(
             new Entry(
-                Key.of("k"), Bytes.utf8("{\"b\":[1e3,0.10,9007199254740993],\"a\":null}"), 1, 1));
+                Key.of("k"),
+                Bytes.utf8("{\"b\":[1e3,0.10,9007199254740993],\"a\":null}"),
+                1,
+                1,
+                null,
+                null));
   }
 }

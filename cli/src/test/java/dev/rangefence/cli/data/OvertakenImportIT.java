@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
@@ -76,8 +77,45 @@ class OvertakenImportIT {
   }
 
   @Test
-  @ExpectedToFail("--if-absent cannot tell a deleted key from one that never was")
-  void norDoesItUndoADeleteFromThen(@TempDir Path folder) throws Exception {
+  void anOldExportUndoesNoRevocationAndNoDelete(@TempDir Path folder) throws IOException {
+    List.of("old-put", "old-delete", "old-edit").forEach(key -> cli.ok("put", key, "editor"));
+    Path file = folder.resolve("export");
+    cli.ok("export", file);
+    cli.ok("put", "old-put", "none");
+    cli.ok("delete", "old-delete");
+    String edit = "\"old-edit\",\"value\":\"%s\"";
+    Files.writeString(
+        file, Files.readString(file).replace(edit.formatted("editor"), edit.formatted("viewer")));
+
+    cli.run("import", file, "--if-absent").fails(2, "has a version", "Nothing was written");
+    cli.run("import", file, "--overwrite").fails(1, "left out 2 lines");
+    cli.reading(Files.readAllBytes(file)).run("import", "--overwrite").fails(1, "left out");
+
+    assertThat(cli.ok("get", "old-put").out()).isEqualTo("none");
+    cli.run("get", "old-delete").exits(1);
+    assertThat(cli.ok("get", "old-edit").out()).isEqualTo("viewer");
+  }
+
+  /** Each cluster counts its versions from the start, so they often match. */
+  @Test
+  void aVersionOfAnotherClusterIsNoCondition() {
+    cli.ok("put", "twin", "none");
+    String line =
+        "{\"key\": \"twin\", \"value\": \"editor\", \"version\": %s, \"cluster\": \"other\"}"
+            .formatted(cli.ok("get", "twin", "--json").json().get("version"));
+
+    cli.reading(line.getBytes(StandardCharsets.UTF_8))
+        .run("import", "--overwrite", "--partial")
+        .fails(2, "of the cluster other");
+
+    assertThat(cli.ok("get", "twin").out()).isEqualTo("none");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a line with no version does not say which deletes came after it",
+      withExceptions = AssertionError.class)
+  void aLineWithNoVersionUndoesNoDelete(@TempDir Path folder) throws Exception {
     Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("jo"));
     cli.ok("put", "jo", "editor");
 

@@ -75,7 +75,7 @@ class KeyringCommandsTest {
         new CommandLine(new UserCommand.Add())
             .execute("leaver", "--replace", "--rights", "READ", "--keyring", folder);
 
-    assertThat(exit).isZero();
+    assertThat(exit).as("no node is known to enforce it").isNotZero();
     assertThat(keyring.users().get("leaver").prefixes()).containsExactly("sales/");
   }
 
