@@ -55,7 +55,7 @@ revoke_users() {
 }
 
 as_user() {
-  local target=("${target[@]:0:3}" "$keyring/clients/$1")
+  local target=("${target[@]:0:5}" "$keyring/clients/$1")
   quietly "${@:2}"
 }
 
