@@ -237,6 +237,7 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private long write(ImportFile input, long total, Predicate<Entry> counts) throws IOException {
+    client(); // So that a cluster which is out of reach is a refusal, and no doubt.
     try (Receipts receipts = new Receipts()) {
       long entries = write(input, total, counts, receipts);
       try {
