@@ -91,6 +91,7 @@ class SecurityIT {
   private static Cli as(LocalCluster cluster, String user) {
     return Cli.rangefence()
         .with("RANGEFENCE_CONNECT", cluster.node("controller-1").address())
+        .with("RANGEFENCE_CLUSTER", cluster.name())
         .with("RANGEFENCE_CREDENTIALS", cluster.keyring().ofUser(user).path());
   }
 
@@ -108,7 +109,8 @@ class SecurityIT {
     as("writer").ok("put", "other", "written");
     as("writer").run("get", KEY).fails(3, "credentials");
     as("writer").run("status").fails(3, "read right");
-    as("writer").run("export").fails(3, "credentials");
+    as("writer").run("export").fails(3, "read right");
+    as("reader").run("export").fails(3, "admin");
 
     as("admin").ok("move", KEY, "--to", "cache-2");
     assertThat(as("admin").ok("get", KEY).out()).isEqualTo(VALUE);
@@ -279,7 +281,7 @@ class SecurityIT {
   void aMonitorSeesMetricsAndStatusButNoKey() throws GeneralSecurityException, IOException {
     as("watcher").ok("status");
     as("watcher").run("get", KEY).fails(3, "credentials");
-    as("watcher").run("export").fails(3, "credentials");
+    as("watcher").run("export").fails(3, "every key");
     LocalNode controller = CLUSTER.node("controller-2");
     assertThat(Web.getAs(KEYRING.ofUser("watcher"), controller.http("/status.json")).statusCode())
         .isEqualTo(401);
@@ -294,7 +296,7 @@ class SecurityIT {
     shop.run("get-all", "{shop} é/1", "{shop}x").fails(3, "credentials");
     shop.run("put", "{shop}x", "v").fails(3, "credentials");
     shop.run("list", "{shop}").fails(3, "credentials");
-    shop.run("export").fails(3, "credentials");
+    shop.run("export").fails(3, "every key");
     shop.run("backup", CLUSTER.folder().resolve("backups")).fails(3, "every key");
     LocalNode controller = CLUSTER.node("controller-2");
     assertThat(Web.getAs(KEYRING.ofUser("shop"), controller.http("/status.json")).statusCode())
