@@ -17,3 +17,9 @@ Each wait gave up on the interrupt flag, and cancelled only a stage that was der
 
 A `BulkWriter` now waits whatever the flag says, and stops at the next `put`. It also waits when a callback throws, which the same model found next. The same mistake was in `putAsync` and in an observed client's `put`: cancelling any derived stage now stops a write that has not been sent.
 Tests: `BulkWriterTest.anInterruptStopsItOnlyOnceItsWritesHaveEnded` and `WriteStoriesTest.aGrantThatIsCancelledBeforeItIsSentNeverLeaves`.
+
+## A repeat with no version
+
+`ofDistinctKeys` also repeated unknown writes that had no version, so a repeat could undo a revocation. The manual warned of it, but the name promised only that the caller's own keys differ.
+It now repeats a write only if it names a version. A load still repeats its writes of absent keys, through `ofLoader`, since servers refuse a loader once anybody can delete. Without that, each owner's crash would stop a restore.
+Test: `BulkWriterTest.anUnknownWriteWithNoVersionIsNeverRepeated`.

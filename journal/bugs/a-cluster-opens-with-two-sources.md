@@ -49,3 +49,10 @@ Several files are read back by name, so they did not notice such a key. It can c
 
 **Left.** That paused run can still add a key between the last scan and the opening, in every kind of load. Only servers could close that gap, by comparing a source that each write names with the marks.
 That changes the wire format, and was not tried. `ClosedClusterIT.suchARunAddsNoKeyAfterTheLastCheck` is expected to fail.
+
+## A closed cluster gives up nothing
+
+`accept-loss` is now refused while a cluster is closed. Nobody has used such a cluster and its source still exists, so the way on is to load it again, into an empty database. That is a new cluster, which refuses the paused run by its id.
+`HalfRestoredIT.noLossIsAcceptedWhileTheClusterIsClosed` shows it. The marks can still be lost together with the controllers, and `recover` cannot refuse that, since it does not know that they were there. So the test above stays.
+
+The code that took over a load of 0.4.0 or 0.3.2 went, with its tests. Such a load now counts as another source's.

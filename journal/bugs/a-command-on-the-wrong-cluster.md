@@ -35,3 +35,13 @@ Take two runs of one command line, in one environment, that reach the same clust
 Refusing both would make `--cluster` compulsory, and break every script that follows the manual. It would also not tell apart two clusters with the default name.
 Remembering which cluster answered at each address, as SSH does, fails on the first use, and in a pod or under cron, where nothing is kept. With TLS, credentials of one keyring already fail at any other's cluster.
 `WholeJobIT.norDoesItIfItIsTheOnlyOne` is expected to fail.
+
+## Commands that load or give up data name their cluster
+
+The argument above weighed the break for all commands together. For `import`, `restore`, `recover`, `accept-loss` and `disown` a mistake cannot be undone, and they are run seldom, so with `--connect` they now need `--cluster`.
+It takes an id too, which tells apart two clusters of the default name. Empty nodes have no id, so a load that founds a cluster needs the name. The refusal does not print the name of the cluster that answers, or it would be copied from there.
+
+`put`, `delete` and `batch` still take an address alone, as every client does. Their test is now `aPutWithOneAddressAndNoNameReachesNoStranger`, and is still expected to fail.
+
+The new test, `aCommandThatLoadsOrGivesUpDataNeedsItsClustersNameOrId`, found another fault at its first run: `import --overwrite` that was turned away by the wrong cluster exited with 4, and said that some lines may be in.
+Older scripts that found these bugs were run as copies that set `RANGEFENCE_CLUSTER`, with no other change.

@@ -1,5 +1,7 @@
 # `export --without-missing` failed if the group was lost while it ran
 
+**Outdated.** An export is now [of one instant](../an-export-of-one-instant.md), so after such a loss a file starts over, and a pipe fails.
+
 Found by an independent test of the operator's tools, on real processes: exit code 3 after 30 s.
 
 **Cause.** The command chose once between the plain scan and a view without the lost groups.

@@ -77,3 +77,8 @@ so even that record could not tell a later revocation from an earlier delete tha
 
 A first pass that notes which keys have a value would make `OvertakenImportIT.norDoesItUndoADeleteFromThen` pass, since its delete comes just before the first write. We did not build it:
 a delete that comes a moment sooner would still be undone, and only the test would have changed.
+
+## Lines that have a version
+
+All of this holds for a line that does not say when it was read. An export's lines do, and are now [conditional on their versions](../an-export-of-one-instant.md#the-import).
+The test above is now `aLineWithNoVersionUndoesNoDelete`, and stands for an assumption.
