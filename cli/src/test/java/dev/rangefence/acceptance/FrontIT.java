@@ -76,7 +76,7 @@ class FrontIT {
         LocalCluster cluster = LocalCluster.temporary(spec)) {
       Cli cli = Cli.on(cluster).with("RANGEFENCE_FRONT", database.url());
       database.psql("create table t(id int)");
-      Object[] add = {"front", "add", "t", "--table", "t", "--by", "id"};
+      Object[] add = {"front", "add", "t", "--table", "t", "--by", "id", "--columns", "id"};
       for (String right : List.of("write", "admin")) {
         cli.ok("user", "add", "may-" + right, "--rights", "read," + right);
         Cli user =

@@ -83,7 +83,9 @@ class FrontReadsIT {
     cli.run("get", ROW).fails(3, "the cluster fronts nothing");
     cli.ok("front", "add", "t", "--table", "t", "--by", "id", "--columns", "n");
     database.psql("create table grants(securable int, grantee text, privilege text)");
-    cli.ok("front", "add", "acl", "--table", "grants", "--by", "securable");
+    cli.run("front", "add", "acl", "--table", "grants", "--by", "securable").fails(2, "--columns");
+    String columns = "--columns=securable,grantee,privilege";
+    cli.ok("front", "add", "acl", "--table", "grants", "--by", "securable", columns);
   }
 
   @BeforeParameterizedClassInvocation

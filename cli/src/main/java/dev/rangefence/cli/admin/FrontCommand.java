@@ -100,13 +100,13 @@ public final class FrontCommand {
           List<String> by,
       @Option(
               names = "--columns",
+              required = true,
               split = COMMA,
               splitSynopsisLabel = ",",
               paramLabel = "COLUMN",
-              description = "The columns of the value (default: all that the table has now).")
-          @Nullable List<String> columns) {
-    List<String> shown = Objects.requireNonNullElse(columns, List.of());
-    Reservation.around(target, () -> database.change(admin -> admin.add(name, table, by, shown)));
+              description = "The columns of the value. Like a SELECT, it never gains another.")
+          List<String> columns) {
+    Reservation.around(target, () -> database.change(admin -> admin.add(name, table, by, columns)));
     System.out.println("fronted as " + Fronted.PREFIX + name + "/" + String.join("/", by));
   }
 

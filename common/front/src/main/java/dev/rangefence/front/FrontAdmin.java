@@ -51,7 +51,7 @@ public final class FrontAdmin implements AutoCloseable {
   /**
    * Fronts a table. The table and its columns are spelled as in SQL.
    *
-   * @param columns those of the value; if empty, all that the table has now
+   * @param columns those of the value
    */
   public void add(String name, String table, List<String> by, List<String> columns) {
     Step add =
@@ -64,6 +64,14 @@ public final class FrontAdmin implements AutoCloseable {
                 columns.toArray(String[]::new));
     transact(() -> {
       install();
+      if (Schemas.spellsBigNumbersAsNumbers(session)) {
+        // Setting up unasked would change the values of the names that exist.
+        throw new Refused(
+            "nothing was changed, since an earlier release set this database up, and would give a"
+                + " bigint as a JSON number. Take the changelog's steps, and have a superuser run"
+                + " 'rangefence front setup' again",
+            null);
+      }
       add.run();
     });
   }

@@ -77,6 +77,11 @@ public final class Schemas {
     return session.text("select to_regproc('rangefence_front.enqueue_replicated')").isPresent();
   }
 
+  /** Whether the routines are those of 0.4.1, whose values a JSON parser may round. */
+  static boolean spellsBigNumbersAsNumbers(Session session) throws SQLException {
+    return session.text("select to_regproc('rangefence_front.value_expression')").isEmpty();
+  }
+
   private static int format(Session session) throws SQLException {
     return Integer.parseInt(session.text(FORMAT).orElseThrow());
   }

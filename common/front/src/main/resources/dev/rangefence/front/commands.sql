@@ -104,7 +104,6 @@ begin
   perform shut_others_out();
 end $$;
 
--- With no value columns, it takes all that the table has now.
 create function add(wanted text, target regclass, key_columns name[], value_columns name[]) returns void
 language plpgsql set search_path from current as $$
 declare
@@ -116,12 +115,13 @@ begin
     raise 'the name % is taken', wanted;
   elsif cardinality(key_columns) = 0 then
     raise 'a key needs at least one column';
+  elsif cardinality(value_columns) = 0 then
+    raise 'a value needs at least one column';
   end if;
   select wanted, n.nspname, c.relname, key_columns,
       array(select kind_of(a.atttypid, a.attcollation) from unnest(key_columns) with ordinality u(part, n)
         left join pg_attribute a on a.attrelid = target and a.attname = part order by u.n),
-      coalesce(nullif(value_columns, '{}'), array(select attname from pg_attribute
-        where attrelid = target and attnum > 0 and not attisdropped order by attnum)), false
+      value_columns, false
     into strict f from pg_class c join pg_namespace n on n.oid = c.relnamespace where c.oid = target;
   perform save(f), resume(wanted);
 end $$;

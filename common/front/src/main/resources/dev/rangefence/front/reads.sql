@@ -37,6 +37,14 @@ begin
   return parts;
 end $$;
 
+-- An expression for a column's JSON. Many parsers round a number to 53 bits, so that two ids become one. So
+-- a bigint or a numeric is a string, also in an array. The type is looked at in each query, since a migration
+-- may widen it. With a null beside it, a domain counts as its base type.
+create function value_expression(part name) returns text language sql immutable
+  return format($e$case when pg_typeof(coalesce(t.%1$I, null)) = any ('{int8,numeric,_int8,_numeric}'::regtype[])
+    then regexp_replace(to_json(t.%1$I)::text, '-?[0-9][0-9.]*', E'"\\&"', 'g')::json
+    else to_json(t.%1$I) end as %1$I$e$, part);
+
 -- Makes the function that gives the value of one key's parts, from the rows of these tables alone.
 -- A plan for every key would lock every partition's indexes.
 create function define_reader(f fronted) returns void language plpgsql as $$
@@ -53,7 +61,7 @@ begin
           from (select to_json(r.*)::text item
             from (select %s from %s t where %s and array_position($2, t.tableoid) is not null) r) items);
       end $body$,
-      (select string_agg(format('t.%I', part), ', ' order by n)
+      (select string_agg(value_expression(part), ', ' order by n)
         from unnest(f.value_columns) with ordinality u(part, n)),
       table_of(f),
       (select string_agg(format('t.%I = $1[%s]::%s', part, n, f.key_kinds[n]), ' and ')

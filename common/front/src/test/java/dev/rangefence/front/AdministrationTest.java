@@ -30,7 +30,7 @@ final class AdministrationTest extends Stage {
   @ExpectedToFail("it locks our objects and then a later table, and a writer does the opposite")
   void reassignOwnedDoesNotDeadlockWithAWriter() throws Exception {
     owner.run("create table later(id int)");
-    admin.add("later", "later", List.of("id"), List.of());
+    addAllColumns("later", "later", List.of("id"));
     owner.run("begin; lock later in row exclusive mode"); // As each write first does.
     CompletableFuture<Void> reassign =
         begin(login("rangefence"), "begin; reassign owned by owner to writer; rollback");
@@ -58,7 +58,7 @@ final class AdministrationTest extends Stage {
         create table parts(id int) partition by list (id);
         create table one partition of parts for values in (1)
         """);
-    admin.add("parts", "parts", List.of("id"), List.of());
+    addAllColumns("parts", "parts", List.of("id"));
     superuser.run("alter table one owner to writer; create table rest partition of parts default");
     setUp();
     sit(CLUSTER);
@@ -94,7 +94,7 @@ final class AdministrationTest extends Stage {
   @Test
   void setupGivesWayToAWriterOfTwoTables() throws Exception {
     owner.run("create table later(id int)");
-    admin.add("later", "later", List.of("id"), List.of());
+    addAllColumns("later", "later", List.of("id"));
     owner.run("begin; insert into later values (1)");
     CompletableFuture<Void> setup =
         begin(login("rangefence"), "set deadlock_timeout = '1h'; " + Schemas.guardFor("owner"));

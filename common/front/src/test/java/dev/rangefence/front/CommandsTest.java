@@ -35,8 +35,8 @@ final class CommandsTest extends Stage {
 
     superuser.run(Schemas.guardFor("owner"));
     owner.run("alter table parts attach partition one for values in (1)");
-    admin.add("parts", "parts", List.of("id"), List.of());
-    admin.add("by_grantee", "grants", List.of("grantee"), List.of());
+    addAllColumns("parts", "parts", List.of("id"));
+    addAllColumns("by_grantee", "grants", List.of("grantee"));
     owner.run("alter table parts detach partition one");
     admin.remove("parts");
     assertThat(admin.status().tables())
@@ -132,8 +132,7 @@ final class CommandsTest extends Stage {
           """)
   void whatCouldGoStaleIsRefused(String ddl, String why) throws Exception {
     owner.run(ddl);
-    assertThatThrownBy(() -> admin.add("t", "t", List.of("id"), List.of()))
-        .hasMessageContaining(why);
+    assertThatThrownBy(() -> addAllColumns("t", "t", List.of("id"))).hasMessageContaining(why);
     assertThat(standing().kept()).containsExactly("acl");
     assertThat(standing().problems()).isEmpty();
   }

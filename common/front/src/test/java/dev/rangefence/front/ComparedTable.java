@@ -202,7 +202,8 @@ final class ComparedTable implements AutoCloseable {
       return sql(
           """
           select concat('[', string_agg(to_json(r.*)::text, ',' order by to_json(r.*)::text collate "C"), ']')
-          from (select @v from @t where @k = %d) r
+          from (select case when pg_typeof(@v)::text in ('bigint', 'numeric') then to_json(@v::text)
+            else to_json(@v) end as @v from @t where @k = %d) r
           """
               .formatted(id));
     } catch (SQLException e) {

@@ -121,7 +121,7 @@ final class DdlTest extends Stage {
   void aSnapshotFromBeforeTheTableWasFrontedHidesNoDdl(String column) throws Exception {
     owner.run("create table late(" + column + ")");
     owner.run("begin isolation level repeatable read; select 1");
-    admin.add("late", "late", List.of("id"), List.of());
+    addAllColumns("late", "late", List.of("id"));
     reopen();
     owner.run("alter table late disable trigger user");
     reopen();
@@ -210,7 +210,7 @@ final class DdlTest extends Stage {
   @Test
   void truncateEndsOnlyAGenerationThatKeepsTheTable() throws Exception {
     frontPartitions();
-    admin.add("again", "parts", List.of("id"), List.of());
+    addAllColumns("again", "parts", List.of("id"));
     admin.pause("again");
     admin.pause("acl");
     reopen();
@@ -251,7 +251,7 @@ final class DdlTest extends Stage {
         create table one partition of parts for values in (1);
         insert into parts values (1)
         """);
-    admin.add("parts", "parts", List.of("id"), List.of());
+    addAllColumns("parts", "parts", List.of("id"));
     reopen();
   }
 
@@ -314,7 +314,7 @@ final class DdlTest extends Stage {
   @Test
   void ddlThatSeemedHarmlessKeepsTheNextGenerationFromOpening() throws Exception {
     owner.run("create schema aside; create table aside.t(id int)");
-    admin.add("t", "aside.t", List.of("id"), List.of());
+    addAllColumns("t", "aside.t", List.of("id"));
     owner.run("alter schema aside rename to away");
     reopen();
     Session slow = login("owner");

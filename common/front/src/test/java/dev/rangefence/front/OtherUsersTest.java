@@ -82,7 +82,7 @@ final class OtherUsersTest extends Stage {
     owner.run(
         "create table parts(id int) partition by list (id); create table one partition of parts"
             + " default");
-    admin.add("parts", "parts", List.of("id"), List.of());
+    addAllColumns("parts", "parts", List.of("id"));
     letAnybodyCall();
     reopen();
     long generation = standing().generation();

@@ -87,7 +87,7 @@ final class ReadsTest extends Stage {
   @Test
   void soDoesASwapThatIsUndoneBeforeTheReadEnds() throws Exception {
     frontOneOfTwoSchemas();
-    admin.add("zz", "grants", List.of("securable"), List.of());
+    addAllColumns("zz", "grants", List.of("securable"));
     rewrite("parts_of", "key like 'acl/_'", "key in ('acl/1', 'zz/2')");
     hold(1);
     hold(2);

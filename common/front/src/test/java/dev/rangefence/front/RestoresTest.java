@@ -161,7 +161,7 @@ final class RestoresTest extends Stage {
         create table parts(id int) partition by list (id);
         create table part_1 partition of parts for values in (1)
         """);
-    admin.add("parts", "parts", List.of("id"), List.of());
+    addAllColumns("parts", "parts", List.of("id"));
     owner.run("create table part_2 partition of parts default; insert into parts values (1)");
   }
 

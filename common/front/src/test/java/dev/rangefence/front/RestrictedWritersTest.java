@@ -159,7 +159,7 @@ final class RestrictedWritersTest extends Stage {
           create publication p for table grants, part
           """);
       owner.run("create table parts(id int) partition by list (id)");
-      admin.add("parts", "parts", List.of("id"), List.of());
+      addAllColumns("parts", "parts", List.of("id"));
       superuser.run("create table part partition of parts default");
       reopen();
       superuser.run(

@@ -12,7 +12,7 @@ final class SchemasTest extends Stage {
   @Test
   void aSuperusersDdlRunsNoFunctionOfTheOwner() throws Exception {
     owner.run("create table parts(id int) partition by list (id)");
-    admin.add("parts", "parts", List.of("id"), List.of());
+    addAllColumns("parts", "parts", List.of("id"));
     reopen();
 
     superuser.run(
@@ -71,7 +71,7 @@ final class SchemasTest extends Stage {
         .hasMessageContaining("log in as owner");
 
     admin.remove("acl");
-    assertThatThrownBy(() -> mighty.add("acl", "grants", List.of("securable"), List.of()))
+    assertThatThrownBy(() -> mighty.add("acl", "grants", List.of("securable"), List.of("grantee")))
         .hasMessageContaining("log in as the role that owns public.grants");
   }
 

@@ -112,6 +112,17 @@ abstract class Stage implements FrontedStore.Owners {
     admin.add("acl", "grants", List.of("securable"), List.of("grantee", "privilege"));
   }
 
+  /** Fronts the columns that the table has now, or its key's if there is no such table. */
+  final void addAllColumns(String name, String table, List<String> by) throws SQLException {
+    String columns =
+        """
+        select string_agg(quote_ident(attname), ',' order by attnum) from pg_attribute
+        where attrelid = to_regclass(?::text) and attnum > 0 and not attisdropped
+        """;
+    admin.add(
+        name, table, by, owner.text(columns, table).map(it -> List.of(it.split(","))).orElse(by));
+  }
+
   @AfterEach
   void closeAll() throws Exception {
     for (AutoCloseable each : opened) {

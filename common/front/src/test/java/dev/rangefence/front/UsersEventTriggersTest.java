@@ -107,7 +107,7 @@ final class UsersEventTriggersTest extends Stage {
   @Test
   void soItDoesInEachCommand() throws Exception {
     reopenUnder("insert into ddl_log values (tg_tag)", "enable");
-    admin.add("names", "grants", List.of("grantee"), List.of());
+    addAllColumns("names", "grants", List.of("grantee"));
     admin.pause("acl");
     admin.resume("acl");
     reopen();
@@ -121,7 +121,7 @@ final class UsersEventTriggersTest extends Stage {
   @Test
   void itKeepsNoNewPartitionFromItsTriggers() throws Exception {
     owner.run("create table parts(id int) partition by list (id)");
-    admin.add("parts", "parts", List.of("id"), List.of());
+    addAllColumns("parts", "parts", List.of("id"));
     reopenUnder("insert into ddl_log values (tg_tag)", "enable");
     owner.run("create table rest partition of parts default");
     reopen();

@@ -42,7 +42,7 @@ final class WritersTest extends Stage {
         List.of(
             "by", "begin", "execute", "loop", "strict", "declare", "foreach", "if", "while", "new");
     owner.run("create table t(%s int default 1)".formatted(String.join(" int default 1, ", words)));
-    admin.add("t", "t", words, List.of());
+    addAllColumns("t", "t", words);
     reopen();
     assertThat(write(owner, "insert into t default values"))
         .containsExactly("t" + "/1".repeat(words.size()));

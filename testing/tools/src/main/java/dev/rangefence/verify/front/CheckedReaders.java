@@ -249,7 +249,7 @@ final class CheckedReaders implements AutoCloseable {
 
   /** Anything but no row or one row is below every number, and so counts as stale. */
   private static long numberIn(@Nullable String json) {
-    if (json != null && json.matches("\\[\\{\"n\":\\d+}]")) {
+    if (json != null && json.matches("\\[\\{\"n\":\"\\d+\"}]")) {
       return Long.parseLong(json.replaceAll("\\D", ""));
     }
     return json == null ? NO_ROW : Long.MIN_VALUE;
