@@ -78,3 +78,22 @@ We guessed that the neighbours' compilers were to blame, since each JVM may star
 | `-XX:CICompilerCount=3` | 81; 127; 139; 187; 375 | 2,013 |
 
 So that is not shipped. A scenario uses about 400 s of CPU in under a minute, for 1,000 queries a second, and the cure has to come from there. We did not run fewer scenarios at a time, which would only ease the test.
+
+## Eight sets of flags, for 0.5.0
+
+The patience of version checks has shipped since, with a cap of 500 ms. The ahead-of-time cache still needs G1, so we looked for its gain elsewhere.
+Each row is six runs of `verify churn --short --for 2s --seed 1`, on eight cores of an otherwise idle machine of 32, four runs at a time. Every JVM had the flags. The report now gives `longest_read_ms`.
+
+| Flags | Longest read, median and range, ms |
+|---|---|
+| As shipped | 2,450; 2,035 to 3,382 |
+| `-Xms256m` | 2,520; 1,707 to 2,736 |
+| The quick compiler four times sooner | 2,710; 2,304 to 3,260 |
+| The optimizing compiler five times later | 2,650; 1,722 to 3,141 |
+| Transparent huge pages | 2,630; 2,441 to 3,146 |
+| Compiler threads at nice 10 | 2,600; 2,258 to 3,508 |
+| Two compiler threads | 2,690; 1,806 to 3,468 |
+| **The quick compiler only** | **1,440**; 1,328 to 2,094 |
+
+Only the last row gains. Putting the optimizing compiler off or behind does not, so the cost seems to be the profiling code that runs until it is done, and not its own CPU.
+A JVM cannot begin without profiles and take them up later, and a server without the optimizing compiler would be slower for its whole life. **So nothing shipped, and the margin is as thin as it was.**

@@ -76,3 +76,14 @@ The abort hid two things. A run that missed the limit printed the same as one th
 And a leader that waited its full 6 s for a dead server would have been excused too. `TakeoverTest.alsoIfOtherServersHaveJustBeenLate` now fails then.
 
 We considered a hard limit of 6 s in place of 8. But a leader that is new, or has just heard no server for a while, rightly waits that long, so the limit would have judged the host. Nor can the line carry a mark: it would fail the runs that meet the limit, as the last three did with 2.4 to 2.8 s.
+
+## Expiry at the deadline
+
+The leader looked at its leases every 50 ms, so a takeover began up to 50 ms after the term. The last look before a deadline now sets a timer for it. No term, grace or margin changed.
+`TakeoverTest.aTakeoverFollowsTheEndOfTheLeaseAtOnceAndWaitsForNoTick` plays ten phases of that tick, and fails without the timer. We did not time real processes, where 25 ms on average are below the noise.
+
+The worst case is now the term of 2 s, the grace of 0.6 s, and the messages. The scenario adds some of its own, since each of its probe keys is written only every 100 ms.
+With messages of up to 200 ms, seed 1 then met the 3 s in all ten phases, and the marked test passed by luck. Both tests of slow messages now play five seeds, and the marked one fails again. So the bug stays open.
+
+One way to more slack is left: expire at 1.75 s, and record the fence no sooner than the term and the grace after the last renewal. The takeover's messages would then run beside the term.
+That changes L2's argument, and takes ranges from servers that stall for less. It is not built.

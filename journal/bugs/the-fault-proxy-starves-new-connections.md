@@ -68,3 +68,6 @@ On sixteen cores no write failed, and the longest read took 0.8 s. Its load, see
 An independent review calls this a fair setting, **and an easing**: nothing now tests mixed releases under overload. It advises a bound on failed writes, which we have not added.
 
 `churn`, `rolling-restart` and `snapshots` still require that no read fails during a cold start on eight cores. Their longest first reads take 2.6 to 3.7 s in passing runs, so a slower machine can fail them. The cold start is a known issue of the product.
+
+Since 0.5.0 the test run plays `upgrade` on eight cores again, as `upgrade-starved`, beside the two runs on sixteen. Its promises about answers must hold, and so must each step.
+Failed reads, a range that is out, a lease that runs out and a gateway that does not serve are named in the summary as a known issue, and do not fail the run.

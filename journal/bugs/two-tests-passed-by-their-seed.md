@@ -22,3 +22,6 @@ We tried no fix. A later first pause, or a longer warranty, would trade this aga
 
 The manual calls the rates estimates from samples, and gives no bound. Their error is about 18%, so one draw misses 35% in about one run of ten.
 The test now runs ten seeds. Their mean must be within 20%, and their root mean square error under 35%.
+
+An independent review still judged that less strict, since no run was held to 35% any more. `everyEstimateOfReadsThatCopiesAnswerIsWithin35Percent` holds each of up to 100 seeds to it, and is marked as expected to fail.
+Ten times the samples would cut the error to about 6%, at ten times the messages. We did not try that, nor gaps of a nearly fixed length, which need a counter that threads share.
