@@ -250,24 +250,16 @@ def unnoticed(ops, events):
 
 def unrecorded(ops: list[Op], during: list[Op], spell: Event) -> list[object]:
     """The faults of one spell on PostgreSQL. Its detail is when the last controller was dead."""
-    def tag(op: Op) -> str:
-        return op.key[:op.key.find("}") + 1] or op.key
-
     struck = int(spell.detail)
-    inside = [op for op in during if within(op, spell)]
-    waiting = {tag(op) for op in writes(ops) if op.start < struck + SECOND and op.end > spell.start
-               and (op.outcome in DOUBTFUL or (op.outcome == "ok" and op.end > spell.end))}
-    failed = grouped((op for op in inside if op.kind == "read" and op.outcome != "ok"),
-                     lambda op: (op.door, op.start)).values()
     tried = [op for op in writes(ops) if struck < op.start < spell.end]
-    return [*(op for op in tried if op.outcome == "ok" and op.end < spell.end),
-            *(read for read in failed if not any(tag(op) in waiting or op.key.startswith("{shelf") for op in read)),
+    late = [op for op in during if op.kind == "read" and op.start > struck + 3 * SECOND and within(op, spell)]
+    return [*(op for op in [*tried, *late] if op.outcome == "ok" and op.end < spell.end),
             *([] if tried else ["not exercised"])]
 
 
 def without_controllers(ops, events):
     """Promise 4: while all controllers are down for longer than a lease, no read and no write fails.
-       On PostgreSQL no write succeeds, and reads fail only for a listing or a key whose write was under way"""
+       On PostgreSQL no write succeeds, and no read does after 3 s"""
     spells = named(events, "headless")
     during = [op for op in ops if op.door not in ("closing", "closed") and any(within(op, e) for e in spells)]
     if any(spell.detail for spell in spells):

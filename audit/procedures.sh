@@ -276,7 +276,8 @@ fail_over() {
   postgres pg_ctl stop -m immediate
   crash cache-1
   on_second start_postgres
-  strike "the standby is promoted" on_second postgres pg_ctl -w promote
+  on_second postgres pg_ctl -w promote
+  strike "the standby is adopted" must adopt "127.0.0.1:$((port + 97))"
   sweep
   wait "$churn" || true
   revive cache-1
@@ -295,7 +296,9 @@ promote_a_laggard() {
   start_postgres
   postgres pg_ctl -w promote
   launch controller-{1,2,3} cache-{1,2,3}
-  sleep 20
+  sleep 15
+  expect_exit 3 quietly adopt "127.0.0.1:$((port + 99))"
+  sleep 5
   event outdated "$began" "lagging standby"
   expect_exit 0 answers cache-1 503 accept-loss
   postgres pg_ctl stop -m immediate
@@ -346,6 +349,7 @@ restore_postgres_cluster() {
   erase controller-{1,2,3}
   launch controller-{1,2,3} cache-{1,2,3}
   expect_exit 0 answers controller-1 503 "rangefence recover"
+  must adopt "127.0.0.1:$((port + 99))"
   must recover --yes --without-missing
   await_nodes cache-{1,2,3}
 
@@ -353,6 +357,7 @@ restore_postgres_cluster() {
   lost=$(rf put doomed write)
   must get doomed
   restore_dump --clean
+  expect_exit 3 quietly adopt "127.0.0.1:$((port + 99))"
   expect_exit 0 answers cache-1 503 accept-loss
   expect_exit 3 quietly get doomed
   must accept-loss --yes

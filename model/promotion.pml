@@ -1,116 +1,108 @@
 /*
- * A standby is promoted while the former primary may run on, with one cache server that may be dead
- * or cut off from the controller: rules H6 and H7 of docs/internals/postgres-history.md. history.pml has the rest.
+ * A copy of the database comes up as a primary, for a drill or to take over, while the former
+ * primary may run on: rules H6 and H7 of docs/internals/postgres-history.md. history.pml has the rest.
  *
- * The standby is one of four kinds. The server can reach the primary throughout, and the store's
- * address names both hosts. An operator may accept the doubt without stopping anything.
- * With ONE_NAME the address names one host, so nobody can be asked. Nor can an UNSEEN copy, of which
- * neither the primary nor the address knows, and for that one the operator does not accept.
- * After the promotion, a new standby may confirm the former primary's commits.
- * The server acknowledges only what the controller has recorded (H8). An OLD_SERVER, of release
- * 0.3.2, does not wait for that.
+ * The copy is of one of three kinds, and has the former primary's note of adoption like any other
+ * row. One cache server can reach the former primary throughout, and may be dead or cut off from
+ * the controller. The operator may adopt the copy, or accept a loss, without stopping anything.
+ * With ONE_NAME the address has one host, and the operator's word is to point that name at the copy.
+ * The server acknowledges only what the controller has recorded (H8).
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
 #define WRITES 2
 
-mtype = { AWAITED, SPARE, UNAWAITED, UNSEEN };  /* SPARE: commits wait, but for another standby */
+/* A promoted standby or a dump on another host, the same files there, or a restore in place. */
+mtype = { PROMOTED, FILES, IN_PLACE };
 
 /* ---- Database ---- */
 mtype kind;
-byte onPrimary, onStandby;
-bool promoted, newStandby, departed, departureCopied;
+byte onPrimary, onCopy;
+bool up;                                /* the copy is a primary */
+bit notedHost, notedLineage;            /* the copy's note. The former primary's names 0 and 0 */
+#define host (kind != IN_PLACE)
+#define lineage (kind != FILES)
+
+/* ---- Operator ---- */
+bool word, accepted;
 
 /* ---- Controller ---- */
 byte mark;
-bool answered, leaseEnded, accepted, newLife, overwritten;
-bool fenced;                            /* the server's ranges were taken over on the former primary */
+bool answered, leaseEnded, newLife, overwritten;
 
 /* ---- Server ---- */
-bool inTerm = true, valid = true;       /* valid outlasts the term, and storage renews it (L10) */
+bool inTerm = true, valid = true;       /* valid outlasts the term, and an answer renews it (L10) */
 bool closed;
 byte confirmed, acknowledged;
 
-#if defined(OLD_SERVER) || defined(BUG_UNRECORDED_ACKNOWLEDGED)
+#ifdef ONE_NAME
+#define seen (up && word)
+#elif defined(BUG_ANY_PRIMARY_WILL_DO)
+#define seen up
+#elif defined(BUG_NOTE_OMITS_HOST)
+#define seen (up && notedLineage == lineage)
+#elif defined(BUG_NOTE_OMITS_LINEAGE)
+#define seen (up && notedHost == host)
+#else
+#define seen (up && notedHost == host && notedLineage == lineage)  /* H6 */
+#endif
+
+#ifdef BUG_ADOPTION_ACCEPTS_LOSS
+#define whole (word || onCopy >= mark)
+#else
+#define whole (onCopy >= mark)          /* H3 */
+#endif
+
+#ifdef BUG_UNRECORDED_ACKNOWLEDGED
 #define recorded confirmed
 #else
 #define recorded (mark < confirmed -> mark : confirmed)
 #endif
 
-/* NO_H6 shows what H6 is for: it holds only if every host is named, and no server is old. */
-#if defined(BUG_SILENT_LEASE_TRUSTED) || defined(NO_H6)
-#define vouched true
-#elif defined(ONE_NAME)
-#define vouched (answered || fenced || departureCopied)
-#elif defined(BUG_SPARE_STANDBY_VOUCHES)
-#define vouched (answered || fenced || kind != UNAWAITED)
-#else
-#define vouched (answered || fenced || departureCopied || kind == AWAITED)  /* H6 */
-#endif
-
-/* H7: a named standby is asked. Behind one name, one that a leader has seen confirms a commit. */
-#ifdef BUG_ONLY_COMMITS_PROVE
-#define unpromoted (kind != AWAITED || !promoted)
-#elif defined(BUG_ANY_STANDBY_PROVES)
-#define unpromoted (!promoted || (kind == AWAITED && newStandby))
-#elif defined(BUG_UNNAMED_STANDBY_IGNORED)
-#define unpromoted (kind != AWAITED || !promoted)
-#elif defined(ONE_NAME)
-#define unpromoted (kind == AWAITED && !promoted)
-#else
-#define unpromoted (!promoted)
-#endif
-
-#ifdef BUG_FENCED_SERVER_READS
-#define proof (kind == UNSEEN || unpromoted)
-#else
-#define proof (!fenced && (kind == UNSEEN || unpromoted))
-#endif
-
-#ifdef BUG_READ_WITHOUT_PROOF
+#ifdef BUG_READ_OUTSIDE_TERM
 #define mayRead true
 #else
-#define mayRead (inTerm || proof)
+#define mayRead inTerm                  /* H7 */
 #endif
 
-#ifdef BUG_RENEWAL_WITHOUT_PROOF
+#ifdef BUG_RENEWAL_OUTSIDE_TERM
 #define mayRenew true
 #else
-#define mayRenew proof
+#define mayRenew inTerm                 /* H7 */
+#endif
+
+#ifdef BUG_NO_GRACE
+#define lapsed true
+#else
+#define lapsed (closed || !valid)       /* L10 */
 #endif
 
 proctype Database() {
 end:
   do
-  :: d_step { !promoted -> onStandby = onPrimary; departureCopied = departed }
-  :: promoted = true
-#ifndef OLD_SERVER
-  :: d_step { promoted -> newStandby = true }
-#endif
+  :: d_step { !up -> onCopy = onPrimary }
+  :: up = true
+  :: d_step { up -> word = true; notedHost = host; notedLineage = lineage }
+  :: d_step { seen && onCopy < mark && !newLife -> accepted = true }
   od
 }
 
 proctype Server() {
 end:
   do
-  :: d_step { valid && !closed && !fenced && onPrimary < WRITES -> onPrimary++ }
-  :: d_step { !closed && (kind != AWAITED || onStandby == onPrimary || newStandby) -> confirmed = onPrimary }
+  :: d_step { valid && !closed && onPrimary < WRITES -> onPrimary++ }
+  :: d_step { !closed -> confirmed = onPrimary }
   :: d_step { acknowledged < recorded ->
-       acknowledged = recorded; assert(!newLife || accepted || acknowledged <= onStandby) }
+       acknowledged = recorded; assert(!newLife || accepted || acknowledged <= onCopy) }
   :: d_step { !leaseEnded && confirmed > mark -> mark = confirmed }
-  :: d_step { promoted && !leaseEnded ->
+  :: d_step { seen && !leaseEnded ->
        closed = true; mark = (confirmed > mark -> confirmed : mark); answered = true }
-#ifdef BUG_DEPARTS_WITH_OPEN_GATE
-  :: departed = true
-#else
-  :: d_step { closed = true; departed = true }             /* it stops, and tells the primary */
-#endif
   :: inTerm = false
   :: d_step { !inTerm -> valid = false }
-  :: d_step { !closed && !fenced && mayRenew -> valid = true }
+  :: d_step { !closed && mayRenew -> valid = true }
   :: d_step { valid && !closed -> assert(!overwritten) }   /* a hit */
-  :: d_step { !closed && mayRead -> assert(!overwritten) } /* a read from the primary */
+  :: d_step { !closed && mayRead -> assert(!overwritten) } /* a read from the former primary */
   od
 }
 
@@ -119,12 +111,9 @@ proctype Controller() {
 end:
   do
   :: d_step { !inTerm -> leaseEnded = true }
-  :: d_step { leaseEnded && !newLife && !fenced -> fenced = true; mark = onPrimary }
-  :: d_step { promoted && leaseEnded && !newLife && kind != UNSEEN -> accepted = true }
-  :: d_step { promoted && !newLife && (answered || leaseEnded) &&
-         (accepted || (onStandby >= mark && vouched)) ->
-       newLife = true; assert(accepted || acknowledged <= onStandby) }
-  :: d_step { newLife && (closed || !valid) -> graceOver = true }  /* L10 */
+  :: d_step { seen && !newLife && (answered || leaseEnded) && (accepted || whole) ->
+       newLife = true; assert(word); assert(accepted || acknowledged <= onCopy) }
+  :: d_step { newLife && lapsed -> graceOver = true }
   :: d_step { graceOver -> overwritten = true }
   od
 }
@@ -132,12 +121,9 @@ end:
 init {
   atomic {
     if
-    :: kind = AWAITED
-    :: kind = SPARE
-    :: kind = UNAWAITED
-#ifndef NO_H6
-    :: kind = UNSEEN
-#endif
+    :: kind = PROMOTED
+    :: kind = FILES
+    :: kind = IN_PLACE
     fi;
     run Database(); run Server(); run Controller()
   }

@@ -1,6 +1,7 @@
 package dev.rangefence.cli;
 
 import dev.rangefence.cli.admin.AcceptLossCommand;
+import dev.rangefence.cli.admin.AdoptCommand;
 import dev.rangefence.cli.admin.ChurnCommand;
 import dev.rangefence.cli.admin.ControllersCommand;
 import dev.rangefence.cli.admin.CreateCommand;
@@ -67,6 +68,7 @@ public final class Main {
           HotCommand.class,
           MoveCommand.class,
           DrainCommand.class,
+          AdoptCommand.class,
           AcceptLossCommand.class,
           UndrainCommand.class,
           RecoverCommand.class,

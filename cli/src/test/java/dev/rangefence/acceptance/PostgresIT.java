@@ -73,7 +73,7 @@ final class PostgresIT {
         client = remote;
         aPublicationBreaksNothing();
         anErrorOfTheDatabaseReachesEveryKindOfClient();
-        aFailOverUnderLoadNeedsNobody(standby);
+        aFailOverUnderLoadNeedsOnlyItsAdoption(standby);
         aRestartEndsNoTenure();
         aRestoreStopsHitsUntilTheLossIsAccepted();
         theControllersRememberWhatWasAcknowledged();
@@ -105,12 +105,19 @@ final class PostgresIT {
     }
   }
 
-  private void aFailOverUnderLoadNeedsNobody(LocalPostgres standby) {
+  private void aFailOverUnderLoadNeedsOnlyItsAdoption(LocalPostgres standby) {
     Token before = token();
     try (CheckedLoad load = new CheckedLoad(cluster)) {
       database.close();
       database = standby;
       database.promote();
+      String host = "127.0.0.1:" + standby.port();
+      await(
+          "status says what to run",
+          () -> Cli.on(cluster).run("status").out().contains("rangefence adopt " + host));
+      Cli.on(cluster).run("adopt", "db9").fails(3, host);
+      Cli.on(cluster).ok("adopt", host);
+      Cli.on(cluster).ok("adopt", host);
       assertThat(load.timeUntilEveryKeyIsWritten()).isLessThan(PATIENCE);
       load.stop();
       load.readEveryKey(client);
@@ -141,6 +148,15 @@ final class PostgresIT {
 
     database.runClient("pg_restore", "--clean", "-d", "postgres", "dump");
 
+    String host = "127.0.0.1:" + database.port();
+    await(
+        "status names both steps",
+        () ->
+            Cli.on(cluster)
+                .run("status")
+                .out()
+                .matches("(?s).*adopt " + host + ".*" + REMEDY + ".*"));
+    Cli.on(cluster).run("adopt", host).fails(3, "lacks acknowledged", REMEDY);
     await("reads name the remedy", () -> readFailure().contains(REMEDY));
     for (var node : cluster.nodes(Role.CONTROLLER, Role.CACHE)) {
       await(node + " names the remedy", () -> node.problems().toString().contains(REMEDY));

@@ -2,7 +2,6 @@ package dev.rangefence.postgres;
 
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterId;
-import dev.rangefence.store.HolderId;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
@@ -10,8 +9,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.List;
 import java.util.Set;
 
 /** Calls the routines of {@code history.sql}. */
@@ -30,19 +27,6 @@ final class History {
       "select coalesce(max(commits), 0), rangefence.require(?, '{}') from rangefence.slots"
           + " where slot = -1 and commits <= ?";
 
-  private static final String DEPARTED =
-      "select array(select commits from rangefence.slots where slot = -3),"
-          + " rangefence.require(?, '{}')";
-
-  /** It enters the marks when a later commit has reached the standby, as any other does (H5). */
-  private static final String EMPTY_COMMIT =
-      """
-      begin isolation level read committed, read write;
-      select rangefence.unlock(); set local synchronous_commit = local;
-      select rangefence.take_slot(28, 4, 1) where rangefence.require(?, ?);
-      commit
-      """;
-
   /** It fails where transactions are read-only by default, as the fence after it would. */
   private static final String RAISE_HIGHEST_TOKEN =
       """
@@ -55,13 +39,6 @@ final class History {
 
   /** A schema, table, column or function is missing. */
   private static final Set<String> MISSING = Set.of("3F000", "42P01", "42703", "42883");
-
-  /**
-   * @param followed whether a synchronous standby is named, or any standby was ever seen
-   * @param standbys how many have confirmed a commit, or 0 if the primary has had others
-   * @param forgotten whether a copy could be admitted with no regard to the caller
-   */
-  record Reached(CommitMark mark, boolean followed, int standbys, boolean forgotten) {}
 
   private History() {}
 
@@ -135,16 +112,6 @@ final class History {
     }
   }
 
-  /** Each promotion begins a later one. The name of a file of the log starts with it. */
-  static long timeline(Connection connection) throws SQLException {
-    try (PreparedStatement query =
-            connection.prepareStatement("select left(pg_walfile_name(pg_current_wal_lsn()), 8)");
-        ResultSet row = query.executeQuery()) {
-      row.next();
-      return Long.parseLong(row.getString(1), 16);
-    }
-  }
-
   static Instance beginLife(Connection connection, long instance, long life, Token floor)
       throws SQLException {
     try (PreparedStatement call =
@@ -181,31 +148,8 @@ final class History {
     return new Instance(row.getLong(1), row.getLong(2), mark);
   }
 
-  static boolean wasAwaited(Connection connection, long instance, int standbys)
-      throws SQLException {
-    try (PreparedStatement query =
-        SessionSettings.query(connection, "select rangefence.was_awaited(?,?)")) {
-      query.setLong(1, instance);
-      query.setInt(2, standbys);
-      ResultSet row = SessionSettings.rows(query);
-      return row.next() && row.getBoolean(1);
-    }
-  }
-
-  static boolean depart(Connection connection, HolderId holder) throws SQLException {
-    try (PreparedStatement call = connection.prepareStatement("call rangefence.depart(?)")) {
-      call.setLong(1, holder.value());
-      return call.execute();
-    }
-  }
-
-  static List<HolderId> departed(Connection connection, long instance) throws SQLException {
-    try (PreparedStatement query = SessionSettings.query(connection, DEPARTED)) {
-      query.setLong(1, instance);
-      ResultSet row = SessionSettings.rows(query);
-      row.next();
-      return SqlSession.numbers(row.getArray(1)).stream().map(HolderId::new).toList();
-    }
+  static boolean isAt(Connection connection, long instance) throws SQLException {
+    return Long.parseLong(fromPrimary(connection, "rangefence.instance()")) == instance;
   }
 
   static boolean reviewStandbys(Connection connection, long instance) throws SQLException {
@@ -216,25 +160,10 @@ final class History {
     }
   }
 
-  static Reached reachStandbys(SqlSession session, HolderId caller) throws SQLException {
-    try (PreparedStatement call = session.prepare("call rangefence.reach_standbys(?,?,?)")) {
-      call.setLong(3, caller.value());
-      ResultSet row = Procedures.commit(call);
-      int standbys = row.getInt(2);
-      boolean followed = !row.wasNull();
-      return new Reached(session.markOf(row.getArray(1)), followed, standbys, row.getBoolean(3));
-    }
-  }
-
-  /** Makes a commit that changes no key, and that every copy which no longer follows will lack. */
-  static void countEmptyCommit(SqlSession session) throws SQLException {
-    try (PreparedStatement call = session.prepare(EMPTY_COMMIT)) {
-      call.execute();
-    } catch (SQLException e) {
-      try (Statement end = session.connection().createStatement()) {
-        end.execute("rollback"); // The pool knows of no transaction that it would have to end.
-      }
-      throw e;
+  /** Makes a commit that changes nothing, and that hangs without the synchronous standby. */
+  static CommitMark probeStandbys(SqlSession session) throws SQLException {
+    try (PreparedStatement call = session.prepare("call rangefence.reach_standbys(?,?,0)")) {
+      return session.markOf(Procedures.commit(call).getArray(1));
     }
   }
 

@@ -25,12 +25,16 @@ final class HostSurvey {
           + " had_standby, case when pg_is_in_recovery() then ''"
           + " else left(pg_walfile_name(pg_current_wal_lsn()), 8) end,"
           + " rangefence.awaited_standbys() > (select count(*) from pg_stat_replication),"
-          + " array(select commits from rangefence.slots where slot = -2)"
+          + " array(select commits from rangefence.slots where slot = -2),"
+          + " case when pg_is_in_recovery() then false else "
+          + AdoptionNote.IS_PRESENT
+          + " end"
           + " from rangefence.meta";
 
-  /** Of two with the same commits, the former primary may wait for the other as its standby. */
+  /** Of two adopted ones with the same commits, that on the later timeline was adopted last. */
   private static final Comparator<Answer> BY_PROGRESS =
-      Comparator.comparingLong((Answer each) -> each.mark().lastAdmission())
+      Comparator.comparing(Answer::adopted)
+          .thenComparingLong(each -> each.mark().lastAdmission())
           .thenComparingLong(each -> CommitMark.NONE.commitsBehind(each.mark()))
           .thenComparing(Answer::timeline);
 
@@ -47,9 +51,10 @@ final class HostSurvey {
       String timeline,
       boolean stalled,
       List<Long> stamps,
+      boolean adopted,
       @Nullable String failure) {
     static Answer none(int host, String why) {
-      return new Answer(host, CommitMark.NONE, false, "", false, List.of(), why);
+      return new Answer(host, CommitMark.NONE, false, "", false, List.of(), false, why);
     }
 
     boolean isStandby() {
@@ -126,9 +131,10 @@ final class HostSurvey {
   }
 
   private static Answer ask(Hosts hosts, int host, ClusterId id) {
-    try (Connection connection = hosts.connectTo(host);
-        PreparedStatement query = SessionSettings.query(connection, QUERY);
-        ResultSet row = SessionSettings.rows(query)) {
+    try (Connection connection = hosts.connectToAsk(host);
+        PreparedStatement query = SessionSettings.query(connection, QUERY)) {
+      query.setString(1, Hosts.nameOf(connection));
+      ResultSet row = SessionSettings.rows(query);
       if (!row.next() || !id.toString().equals(row.getString(1))) {
         return Answer.none(host, "its tables are not this cluster's");
       }
@@ -140,6 +146,7 @@ final class HostSurvey {
           row.getString(5),
           row.getBoolean(6),
           SqlSession.numbers(row.getArray(7)),
+          row.getBoolean(8),
           null);
     } catch (SQLException e) {
       return Answer.none(host, NotApplied.describe(e));

@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /**
@@ -42,6 +46,33 @@ final class Hosts extends PGSimpleDataSource {
 
   String nameOf(int host) {
     return getServerNames()[host] + ":" + requireNonNull(getPortNumbers())[host];
+  }
+
+  /** The host that {@code connection} leads to, as the address spells it. */
+  static String nameOf(Connection connection) throws SQLException {
+    return connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec().toString();
+  }
+
+  /** The hosts that {@code name} may mean, with or without a port. */
+  List<Integer> named(String name) {
+    return IntStream.range(0, count())
+        .filter(host ->
+            name.equalsIgnoreCase(nameOf(host)) || name.equalsIgnoreCase(getServerNames()[host]))
+        .boxed()
+        .toList();
+  }
+
+  /** Reaches one host for questions. A standby refuses those of a serializable transaction. */
+  Connection connectToAsk(int host) throws SQLException {
+    Connection connection = connectTo(host);
+    try (Statement first = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      first.execute("set transaction isolation level read committed");
+      return connection;
+    } catch (SQLException e) {
+      Connections.abort(connection);
+      throw e;
+    }
   }
 
   String nameInUse() {

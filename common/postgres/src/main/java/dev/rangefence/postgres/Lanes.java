@@ -8,7 +8,6 @@ import dev.rangefence.postgres.Changes.Run;
 import dev.rangefence.postgres.Lookups.Listing;
 import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Cursor;
-import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
@@ -34,13 +33,6 @@ final class Lanes implements AutoCloseable {
   /** One for each thread, so that no lane waits for another's connection. */
   static final int CONNECTIONS = READERS + WRITERS + OTHER_LANES;
 
-  /**
-   * An answer from {@code instance} that waits to be shown.
-   *
-   * @param ofGuards whether it depends only on the caller's guards: it is no value or listing
-   */
-  record Doubt(long instance, boolean ofGuards) {}
-
   final Gate gate;
   final Lane<Key, Unconfirmed<Stored>> reads;
   final Lane<List<Key>, Unconfirmed<List<Stamp>>> stamps;
@@ -52,21 +44,16 @@ final class Lanes implements AutoCloseable {
   final Lane<Install, Unconfirmed<InstallResult>> installs;
   final Lane<Install, Install> sweeps;
 
-  /**
-   * Objects unless the standby has all that the instance showed before the request (H5), and the
-   * instance was still the cluster's then (H7).
-   */
-  final Lane<Doubt, Optional<String>> confirmations;
+  /** Says whether the standby has all that this instance showed before the request (H5). */
+  final Lane<Long, Boolean> confirmations;
 
   /** Its lane has no connection of its own: only controllers use it, which leave the rest idle. */
   final CommitWatch commits;
 
   private final SqlSessions sessions;
-  private final Standbys standbys;
   private final List<Lane<?, ?>> all = new ArrayList<>();
 
-  Lanes(Gate gate, SqlSessions sessions, Standbys standbys, Function<byte[], Bytes> toValue) {
-    this.standbys = standbys;
+  Lanes(Gate gate, SqlSessions sessions, Function<byte[], Bytes> toValue) {
     this.gate = gate;
     this.sessions = sessions;
     reads = lane("read", READERS, (db, keys) -> Lookups.read(db, keys, toValue), Key::length);
@@ -77,27 +64,12 @@ final class Lanes implements AutoCloseable {
     scans.weighAnswers(
         page -> page.answer().entries().stream().mapToInt(entry -> lengthOf(entry.value())).sum());
     keyScans = oneByOne("keys", (db, at) -> Lookups.scan(db, at, false), _ -> Page.TARGET_BYTES);
-    guards = oneByOne("guards", (db, holding) -> Lookups.guards(db, holding, standbys), _ -> 0);
+    guards = oneByOne("guards", Lookups::guards, _ -> 0);
     writes = lane("write", WRITERS, (db, batch) -> pass(db, Changes.write(db, batch)), Run::cost);
     installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
     sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);
     confirmations = lane("confirm", 1, this::confirm, _ -> 0);
-    commits = new CommitWatch(oneByOne("probe", Lanes::probe, _ -> 0));
-  }
-
-  /** A primary whose synchronous standby was promoted hangs before it has counted anything. */
-  private static History.Reached probe(SqlSession session, boolean counted) throws SQLException {
-    History.Reached reached = History.reachStandbys(session, HolderId.NOBODY);
-    if (counted) {
-      History.countEmptyCommit(session);
-    }
-    return reached;
-  }
-
-  /** Whether this answer needs the proof of H7. */
-  boolean mayHaveRival(Doubt doubt) {
-    return !gate.isRulingCurrent()
-        && !(doubt.ofGuards() && standbys.hasNoneToAsk(doubt.instance()));
+    commits = new CommitWatch(oneByOne("probe", (db, _) -> History.probeStandbys(db), _ -> 0));
   }
 
   Optional<String> wantOfConnections() {
@@ -123,27 +95,9 @@ final class Lanes implements AutoCloseable {
         .toList();
   }
 
-  private List<Optional<String>> confirm(SqlSession session, List<Doubt> doubts)
-      throws SQLException {
-    History.Reached proof =
-        gate.isRulingCurrent() ? null : standbys.confirmStillPrimary(session, gate.holder());
-    boolean open =
-        gate.confirm(session.instance(), proof == null ? History.confirm(session) : proof.mark());
-    // A copy may run on a host that the address lacks, so only the controllers' doubt can protect.
-    boolean forgotten = proof != null && proof.forgotten();
-    List<Optional<String>> objections = new ArrayList<>();
-    for (Doubt doubt : doubts) {
-      if (!open || doubt.instance() != session.instance()) {
-        objections.add(Optional.of("the database changed during a read"));
-      } else if (forgotten && !doubt.ofGuards()) {
-        objections.add(
-            Optional.of(
-                "no controller is heard, and a copy of the database may have been promoted"));
-      } else {
-        objections.add(Optional.empty());
-      }
-    }
-    return objections;
+  private List<Boolean> confirm(SqlSession session, List<Long> instances) throws SQLException {
+    boolean open = gate.confirm(session.instance(), History.confirm(session));
+    return instances.stream().map(each -> open && each == session.instance()).toList();
   }
 
   @FunctionalInterface

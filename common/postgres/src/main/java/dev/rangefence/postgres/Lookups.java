@@ -99,8 +99,7 @@ final class Lookups {
   private static final String GUARDS =
       ADMITTED
           + """
-          select coalesce(bool_and(covered = b::numeric - a + 1), true),
-            (select bool_or(had_standby) from rangefence.meta)
+          select coalesce(bool_and(covered = b::numeric - a + 1), true)
           from unnest(?::bigint[], ?::bigint[]) as wanted(a, b),
             lateral (
               select coalesce(sum(least(high, b)::numeric - greatest(low, a) + 1), 0) as covered
@@ -159,17 +158,13 @@ final class Lookups {
   }
 
   /** A standby that lags has only older guards, so "yes" rests on no commit that it could lack. */
-  static Unconfirmed<Boolean> guards(SqlSession session, Holding holding, Standbys standbys)
-      throws SQLException {
+  static Unconfirmed<Boolean> guards(SqlSession session, Holding holding) throws SQLException {
     try (PreparedStatement query = session.query(GUARDS)) {
       query.setObject(3, holding.intervals().stream().mapToLong(Interval::first).toArray());
       query.setObject(4, holding.intervals().stream().mapToLong(Interval::last).toArray());
       query.setLong(5, holding.holder().value());
       try (ResultSet rows = SessionSettings.rows(query)) {
         rows.next();
-        if (rows.getBoolean(2)) {
-          standbys.onFollowed();
-        }
         return new Unconfirmed<>(rows.getBoolean(1), session.instance(), CommitMark.NONE);
       }
     }

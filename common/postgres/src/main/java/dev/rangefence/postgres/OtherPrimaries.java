@@ -8,45 +8,39 @@ import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Sighting;
+import dev.rangefence.store.history.Sighting.Instance;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Map;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Looks among the named hosts for a primary that has what the one in use lacks, or has succeeded
- * it. A former primary that has rebooted calls itself a primary too. It asks off the inspector's
- * thread, which a host that is switched off would hold up while an operator accepts a true loss.
+ * Finds the adopted primary among the named hosts, and chooses none (H6). A former primary that has
+ * rebooted calls itself a primary too. It asks off the inspector's thread, which a host that is
+ * switched off would hold up while an operator accepts a true loss.
  */
 final class OtherPrimaries {
   private static final long PAUSE_SECONDS = 1;
-  private static final String WAITING = "it waits for a synchronous standby of its own";
-  private static final String ON_TRIAL =
-      "it may not be the standby that the first waits for. To go on with it, stop the first";
-  private static final String LACKING =
-      "it lacks acknowledged commits. To give those up, stop the first, and run 'rangefence"
-          + " accept-loss'";
-
-  /** A primary that the latest search passed over. */
-  private record Rival(long timeline, String advice) {}
 
   @FunctionalInterface
   private interface Question {
-    boolean isWanted(int host, Connection toPrimary) throws SQLException;
+    boolean isWanted(Connection toPrimary, Instance found) throws SQLException;
   }
 
-  private final Map<Integer, Rival> rivals = new ConcurrentSkipListMap<>();
+  /** The hosts that the latest search found to be primaries with this cluster's tables. */
+  private final Set<String> primaries = new ConcurrentSkipListSet<>();
+
   private final Hosts hosts;
   private final Runnable reconnect;
   private final Executor threads = task -> Thread.ofVirtual().name("postgres-search").start(task);
   private CompletableFuture<?> searching = completedFuture(null);
 
-  /** The instance that was last left for its successor. */
-  private volatile long leftStalled;
+  /** The instance that this process has adopted last. It is not left for the admitted one. */
+  private volatile long adopted;
 
   /**
    * @param reconnect called on any thread, once new connections lead to a better host
@@ -56,30 +50,49 @@ final class OtherPrimaries {
     this.reconnect = reconnect;
   }
 
-  /**
-   * @param stall if there is one, only the successor of that primary will do
-   */
-  CompletableFuture<Boolean> turnToOneWith(CommitMark mark, ClusterId id, @Nullable Stall stall) {
-    return turnToOneThat((host, connection) -> willDo(host, connection, mark, id, stall));
+  /** One host in the address is the word of whoever points that name at a server. */
+  boolean mayBeUsed(Connection toPrimary, Instance found, Gate gate) throws SQLException {
+    return hosts.count() == 1
+        || gate.isAdmitted(found.id())
+        || AdoptionNote.allows(toPrimary, found);
   }
 
-  /** A host that was promoted for a trial may lack nothing, and be the first that a login meets. */
-  CompletableFuture<Boolean> turnToAdmitted(Gate gate, ClusterId id) {
-    return turnToOneThat((_, connection) ->
-        History.lookOnce(connection, id) instanceof Sighting.Instance found
-            && found.id() != leftStalled
-            && gate.mayShow(found.id(), CommitMark.NONE));
+  /** Turns to an adopted primary that lacks nothing of {@code mark}. */
+  CompletableFuture<Boolean> turnToOneWith(CommitMark mark, Gate gate, ClusterId id) {
+    return turnToOneThat(
+        id,
+        (connection, found) ->
+            mayBeUsed(connection, found, gate)
+                && History.compare(connection, found, mark).inLifeOf(mark).objection(mark) == null);
+  }
+
+  /** The adopted one may lack commits. It must be seen all the same, for that loss to be told. */
+  CompletableFuture<Boolean> turnToAdopted(Gate gate, ClusterId id) {
+    return turnToOneThat(id, (connection, found) -> mayBeUsed(connection, found, gate));
+  }
+
+  /** A former primary may lack nothing, and be the first that a login meets. */
+  CompletableFuture<Boolean> turnToAdmitted(Instance met, Gate gate, ClusterId id) {
+    return met.id() == adopted
+        ? completedFuture(false)
+        : turnToOneThat(id, (_, found) -> gate.isAdmitted(found.id()));
+  }
+
+  /** Only brings {@link #adviceOnRivals} up to date. */
+  void survey(ClusterId id) {
+    turnToOneThat(id, (_, _) -> false);
   }
 
   /** Yields within a second whether it has found one. A later find takes effect all the same. */
-  private synchronized CompletableFuture<Boolean> turnToOneThat(Question question) {
+  private synchronized CompletableFuture<Boolean> turnToOneThat(ClusterId id, Question question) {
     if (hosts.count() == 1 || !searching.isDone()) {
       return completedFuture(false);
     }
     CompletableFuture<Boolean> found = new CompletableFuture<>();
     CompletableFuture<?>[] questions =
         IntStream.range(0, hosts.count())
-            .mapToObj(host -> CompletableFuture.runAsync(() -> ask(host, question, found), threads))
+            .mapToObj(
+                host -> CompletableFuture.runAsync(() -> ask(host, id, question, found), threads))
             .toArray(CompletableFuture<?>[]::new);
     searching =
         CompletableFuture.allOf(questions)
@@ -93,59 +106,71 @@ final class OtherPrimaries {
   CompletableFuture<HostSurvey> turnToLatest(ClusterId id) {
     return HostSurvey.take(hosts, id, threads)
         .thenApply(survey -> {
-          survey
-              .candidate()
-              .ifPresent(host -> {
-                hosts.startWith(host);
-                reconnect.run();
-              });
+          survey.candidate().ifPresent(this::turnTo);
           return survey;
         });
   }
 
-  private void ask(int host, Question question, CompletableFuture<Boolean> found) {
+  /** See {@link dev.rangefence.store.history.RestorableStore#adopt}. Completes on any thread. */
+  CompletableFuture<Sighting> adopt(
+      String name, CommitMark wanted, Gate gate, Inspector.Inspection<Sighting> look) {
+    List<Integer> meant = hosts.named(name);
+    if (meant.stream().map(hosts::nameOf).distinct().count() != 1) {
+      String all = IntStream.range(0, hosts.count()).mapToObj(hosts::nameOf).collect(joining(", "));
+      return completedFuture(new Sighting.Unfit("name one host of the store's address: " + all));
+    }
+    int host = meant.getFirst();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (Connection connection = hosts.connectTo(host)) {
+            SessionSettings.apply(connection);
+            Sighting seen = History.compare(connection, look.run(connection), wanted);
+            if (seen instanceof Instance found) {
+              AdoptionNote.write(connection, found.id());
+              if (found.inLifeOf(wanted).objection(wanted) == null || gate.isRefused()) {
+                adopted = found.id();
+                if (!hosts.nameInUse().equals(hosts.nameOf(host))) {
+                  turnTo(host);
+                }
+              }
+            }
+            return seen;
+          } catch (SQLException | UnfitDatabaseException e) {
+            return PostgresStorage.unseen(e);
+          }
+        },
+        threads);
+  }
+
+  private void ask(int host, ClusterId id, Question question, CompletableFuture<Boolean> turned) {
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
-      if (question.isWanted(host, connection)) {
-        hosts.startWith(host);
-        reconnect.run();
-        found.complete(true);
+      if (History.lookOnce(connection, id) instanceof Instance found) {
+        primaries.add(hosts.nameOf(host));
+        if (question.isWanted(connection, found)) {
+          turnTo(host);
+          turned.complete(true);
+        }
       }
     } catch (SQLException downOrAStandby) {
-      rivals.remove(host);
+      primaries.remove(hosts.nameOf(host));
     }
   }
 
-  private boolean willDo(
-      int host, Connection connection, CommitMark mark, ClusterId id, @Nullable Stall stall)
-      throws SQLException {
-    Sighting seen = History.compare(connection, History.lookOnce(connection, id), mark);
-    long timeline = History.timeline(connection);
-    if (seen.inLifeOf(mark).objection(mark) != null) {
-      rivals.put(host, new Rival(timeline, LACKING));
-    } else if (stall == null || timeline <= stall.timeline()) {
-      rivals.remove(host);
-      return stall == null;
-    } else if (Standing.of(connection).lacksStandbys()) {
-      // No search would lead back, should the former primary get a standby first.
-      rivals.put(host, new Rival(timeline, WAITING));
-    } else if (stall.isDueTo(connection, hosts.count() - 1)) {
-      rivals.remove(host);
-      leftStalled = stall.instance();
-      return true;
-    } else {
-      rivals.put(host, new Rival(timeline, ON_TRIAL));
-    }
-    return false;
+  private void turnTo(int host) {
+    hosts.startWith(host);
+    reconnect.run();
   }
 
-  /** Sentences to append, on each primary of a later timeline that a search has passed over. */
-  String adviceOnRivals(long timeline) {
-    return rivals.entrySet().stream()
-        .filter(each -> each.getValue().timeline() > timeline)
-        .map(each ->
-            ". %s is a primary too, but %s"
-                .formatted(hosts.nameOf(each.getKey()), each.getValue().advice()))
+  /** Sentences to append, on each primary beside the one in use that a search has met. */
+  String adviceOnRivals() {
+    return primaries.stream()
+        .filter(each -> !each.equals(hosts.nameInUse()))
+        .map(each -> ". " + each + " is a primary too. " + adviceOn(each))
         .collect(joining());
+  }
+
+  static String adviceOn(String host) {
+    return "If it is meant to take over, run 'rangefence adopt %s'".formatted(host);
   }
 }

@@ -9,7 +9,6 @@ import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ExternalStorage;
-import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.history.Choice;
@@ -50,7 +49,6 @@ public final class PostgresStorage implements ExternalStorage {
   private final Hosts pooled;
   private final Hosts inspected;
   private final OtherPrimaries others;
-  private final Trials trials;
   private final long stampSeed = new SecureRandom().nextLong();
   private volatile Tie tie;
   private volatile boolean compressesReads;
@@ -72,7 +70,6 @@ public final class PostgresStorage implements ExternalStorage {
     inspector = new Inspector(inspected);
     standbys = new Standbys(inspected);
     others = new OtherPrimaries(inspected, this::reconnect);
-    trials = new Trials(inspected);
     tie = tie(ClusterId.draw(new SecureRandom(), System.currentTimeMillis()));
   }
 
@@ -221,19 +218,10 @@ public final class PostgresStorage implements ExternalStorage {
     }
   }
 
-  /** A cache server's storage waits, for a few seconds at most, to note its departure (H6). */
   @Override
   public synchronized void close() {
-    HolderId holder = lanes().gate.holder();
     lanes().close();
-    if (!holder.equals(HolderId.NOBODY)) {
-      inspector
-          .submit(connection -> History.depart(connection, holder))
-          .exceptionally(_ -> false) // The controllers then treat this server as one that has died.
-          .join();
-    }
     inspector.close();
-    standbys.close();
   }
 
   Lanes lanes() {
@@ -256,53 +244,61 @@ public final class PostgresStorage implements ExternalStorage {
           lanes.gate.note(sighting);
           if (sighting instanceof Sighting.Instance found
               && !lanes.gate.mayShow(found.id(), found.mark())) {
-            lanes.confirmations.offerIfIdle(new Lanes.Doubt(found.id(), false));
+            lanes.confirmations.offerIfIdle(found.id());
           }
           return sighting;
         });
   }
 
   private CompletableFuture<Boolean> turnIfLacking(Sighting seen, CommitMark wanted, ClusterId id) {
+    Gate gate = lanes().gate;
+    if (seen instanceof Sighting.Unreachable(_, boolean unadopted) && unadopted) {
+      return others.turnToAdopted(gate, id);
+    }
     return compare(seen, wanted)
         .thenCompose(shared ->
             shared.inLifeOf(wanted).objection(wanted) == null
-                ? turnIfUnadmittedOrStalled(seen, wanted, id)
-                : others.turnToOneWith(wanted, id, null));
+                ? turnIfUnadmitted(seen, gate, id)
+                : others.turnToOneWith(wanted, gate, id));
   }
 
-  private CompletableFuture<Boolean> turnIfUnadmittedOrStalled(
-      Sighting seen, CommitMark wanted, ClusterId id) {
-    Gate gate = lanes().gate;
-    if (seen instanceof Sighting.Instance met
-        && gate.ruling() instanceof Ruling.Open open
-        && open.instance() != met.id()
-        && open.instance() != Sighting.Instance.NONE.id()) {
-      return others.turnToAdmitted(gate, id);
-    }
-    return lanes()
-        .commits
-        .stall()
-        .filter(stall -> seen instanceof Sighting.Instance found && found.id() == stall.instance())
-        .map(stall -> others.turnToOneWith(wanted, id, stall))
-        .orElseGet(() -> completedFuture(false));
+  private CompletableFuture<Boolean> turnIfUnadmitted(Sighting seen, Gate gate, ClusterId id) {
+    return seen instanceof Sighting.Instance met
+            && gate.ruling() instanceof Ruling.Open open
+            && open.instance() != met.id()
+            && open.instance() != Sighting.Instance.NONE.id()
+        ? others.turnToAdmitted(met, gate, id)
+        : completedFuture(false);
+  }
+
+  CompletableFuture<Sighting> adopt(String host, CommitMark wanted) {
+    ClusterId id = tie.id();
+    return others.adopt(
+        host, wanted, lanes().gate, connection -> History.look(connection, cluster, id));
   }
 
   /** On the inspector's thread. */
-  void reviewCommits(long instance, Standing now) {
-    Tie current = tie;
-    Lanes lanes = current.lanes();
-    lanes.commits.review(
-        instance, now, trials.review(instance, now, lanes.gate.mark(), current.id()));
+  void reviewCommits(Connection connection, long instance) throws SQLException {
+    CommitWatch commits = lanes().commits;
+    commits.review(connection, instance);
+    if (commits.isStalled()) {
+      surveyHosts();
+    }
+  }
+
+  /** The primary may be a former one, whose synchronous standby was promoted. */
+  void surveyHosts() {
+    others.survey(tie.id());
   }
 
   /** Sentences to append to a failed admission's cause, if there are two primaries. */
-  String adviceOn(Stall stall) {
-    return others.adviceOnRivals(stall.timeline()).isEmpty() ? "" : "; " + describe(stall);
+  String adviceOnRivals() {
+    return others.adviceOnRivals().isEmpty() ? "" : "; " + describeStall();
   }
 
-  private String describe(Stall stall) {
+  private String describeStall() {
     return "the primary %s takes no commit: check its synchronous standby%s"
-        .formatted(inspected.nameInUse(), others.adviceOnRivals(stall.timeline()));
+        .formatted(inspected.nameInUse(), others.adviceOnRivals());
   }
 
   /** Completes on any thread. */
@@ -333,15 +329,6 @@ public final class PostgresStorage implements ExternalStorage {
             (_, failure) -> survey.compareWith(failure == null ? seen : unseen(failure), stamp));
   }
 
-  /**
-   * For when a primary has failed its admission. It may be a former one, whose synchronous standby
-   * has been promoted and will never come back to it.
-   */
-  void seekSuccessorOf(Stall stall) {
-    Tie current = tie;
-    others.turnToOneWith(current.lanes().gate.mark(), current.id(), stall);
-  }
-
   private CompletableFuture<Sighting> inspect(ClusterId id) {
     return inspector
         .submit(connection -> examine(connection, id))
@@ -364,8 +351,27 @@ public final class PostgresStorage implements ExternalStorage {
       Schema.prepare(connection, cluster, id, false);
       prepared = found.id();
       return examine(connection, id);
+    } else if (seen instanceof Sighting.Instance found
+        && !others.mayBeUsed(connection, found, lanes().gate)) {
+      return unadopted(connection, found);
     }
     return seen;
+  }
+
+  private Sighting unadopted(Connection connection, Sighting.Instance found) throws SQLException {
+    String host = Hosts.nameOf(connection);
+    CommitMark wanted = lanes().gate.mark();
+    boolean lacks =
+        History.compare(connection, found, wanted).inLifeOf(wanted).objection(wanted) != null;
+    return new Sighting.Unreachable(
+        host
+            + " is a primary, but is not used until it is adopted. "
+            + OtherPrimaries.adviceOn(host)
+            + (lacks
+                ? ". It lacks acknowledged commits, so it needs 'rangefence accept-loss' too"
+                : "")
+            + others.adviceOnRivals(),
+        true);
   }
 
   static Sighting unseen(Throwable failure) {
@@ -383,8 +389,9 @@ public final class PostgresStorage implements ExternalStorage {
     SqlSessions sessions =
         new SqlSessions(
             gate, () -> Connections.pool(pooled, Lanes.CONNECTIONS), inspector::connectFailure);
-    Lanes lanes = new Lanes(gate, sessions, standbys, this::toValue);
-    gate.reportStallsBy(() -> lanes.commits.stall().map(this::describe));
+    Lanes lanes = new Lanes(gate, sessions, this::toValue);
+    gate.reportStallsBy(
+        () -> lanes.commits.isStalled() ? Optional.of(describeStall()) : Optional.empty());
     return new Tie(id, lanes);
   }
 }

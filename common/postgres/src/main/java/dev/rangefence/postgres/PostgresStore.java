@@ -39,7 +39,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -229,44 +228,36 @@ final class PostgresStore implements RestorableStore {
   }
 
   private CompletableFuture<Sighting> afterProofOfWait(long instance, Inspection<Sighting> commit) {
-    AtomicReference<String> advice = new AtomicReference<>("");
     return storage
         .inspector
         .submit(connection -> {
-          Stall stall = storage.lanes().commits.stallOf(instance, Standing.of(connection));
-          advice.set(storage.adviceOn(stall));
-          try {
-            storage.standbys.proveWait(connection, instance);
-            return commit.run(connection);
-          } catch (SQLException e) {
-            storage.seekSuccessorOf(stall);
-            throw e;
-          }
+          AdoptionNote.write(connection, instance);
+          storage.standbys.proveWait(connection, instance);
+          return commit.run(connection);
         })
         .handleAsync(
-            (done, failure) ->
-                failure == null ? done : new Sighting.Unreachable(why(failure) + advice.get()),
+            (done, failure) -> {
+              if (failure == null) {
+                return done;
+              }
+              storage.surveyHosts();
+              return new Sighting.Unreachable(why(failure) + storage.adviceOnRivals());
+            },
             loop);
   }
 
   @Override
-  public CompletableFuture<Boolean> wasAwaited(long instance) {
-    return orUnavailable(
-        storage.inspector.submit(
-            connection -> History.wasAwaited(connection, instance, storage.standbys.count())),
-        loop);
+  public CompletableFuture<Sighting> adopt(String host, CommitMark wanted) {
+    return storage.adopt(host, wanted).thenApplyAsync(Function.identity(), loop);
   }
 
   @Override
-  public CompletableFuture<List<HolderId>> departed(long instance) {
-    return orUnavailable(
-        storage.inspector.submit(connection -> History.departed(connection, instance)), loop);
-  }
-
-  @Override
-  public void reviewStandbys(long instance) {
+  public void review(long instance) {
     storage.inspector.submit(connection -> {
-      storage.reviewCommits(instance, Standing.of(connection));
+      if (History.isAt(connection, instance)) {
+        storage.reviewCommits(connection, instance);
+        AdoptionNote.write(connection, instance);
+      }
       return History.reviewStandbys(connection, instance);
     });
   }
@@ -279,7 +270,7 @@ final class PostgresStore implements RestorableStore {
   /** As for a lookup, but of an answer that was read outside the lanes. */
   <A> CompletableFuture<A> whenShowable(Unconfirmed<A> seen) {
     Lanes lanes = storage.lanes();
-    return confirm(lanes, seen, false).thenCompose(_ -> afterRecord(lanes, seen));
+    return confirm(lanes, seen).thenCompose(_ -> afterRecord(lanes, seen));
   }
 
   /** Holds an answer back until the synchronous standby has what it rests on (H5, H7, H8). */
@@ -290,21 +281,20 @@ final class PostgresStore implements RestorableStore {
     Lane.Job<Q, Unconfirmed<A>> job = chosen.offer(request);
     CompletableFuture<A> confirmed =
         await(chosen, job)
-            .thenCompose(seen ->
-                confirm(lanes, seen, request instanceof Lookups.Holding)
-                    .thenCompose(_ -> afterRecord(lanes, seen)));
+            .thenCompose(seen -> confirm(lanes, seen).thenCompose(_ -> afterRecord(lanes, seen)));
     return orUnavailable(consume(job, confirmed), Runnable::run);
   }
 
-  private <A> CompletableFuture<A> confirm(Lanes lanes, Unconfirmed<A> seen, boolean ofGuards) {
+  private CompletableFuture<?> confirm(Lanes lanes, Unconfirmed<?> seen) {
     CommitMark restsOn = seen.restsOn();
-    Lanes.Doubt doubt = new Lanes.Doubt(seen.instance(), ofGuards);
-    if (restsOn != null
-        && !lanes.mayHaveRival(doubt)
-        && lanes.gate.mayShow(seen.instance(), restsOn)) {
-      return completedFuture(seen.answer());
+    if (restsOn != null && lanes.gate.mayShow(seen.instance(), restsOn)) {
+      return completedFuture(null);
     }
-    return afterConfirmation(lanes, doubt, seen.answer());
+    return call(lanes.confirmations, seen.instance())
+        .thenCompose(confirmed ->
+            confirmed
+                ? completedFuture(null)
+                : failedFuture(new SQLException("the database changed during a read")));
   }
 
   /** Fails unless the controllers record what the answer rests on (H8). */
@@ -316,14 +306,6 @@ final class PostgresStore implements RestorableStore {
     }
     return recorded.thenComposeAsync(
         kept -> kept ? completedFuture(seen.answer()) : failedFuture(Gate.unrecorded()), loop);
-  }
-
-  private <A> CompletableFuture<A> afterConfirmation(Lanes lanes, Lanes.Doubt doubt, A answer) {
-    return call(lanes.confirmations, doubt)
-        .thenCompose(objection ->
-            objection.isEmpty()
-                ? completedFuture(answer)
-                : failedFuture(new SQLException(objection.get())));
   }
 
   /** The future fails with {@link NotApplied} if that is certain, and otherwise if in doubt. */

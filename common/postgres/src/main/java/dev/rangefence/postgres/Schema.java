@@ -29,7 +29,7 @@ final class Schema {
    * The revision of the routines, kept as the schema's comment. The first had none. A restore can
    * replace the routines and leave the schema, so from 13 on a routine's own comment counts.
    */
-  private static final int ROUTINES = 16;
+  private static final int ROUTINES = 17;
 
   private static final int FIRST_COUNTING_ROUTINES = 9;
 

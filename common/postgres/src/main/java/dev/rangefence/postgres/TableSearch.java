@@ -24,7 +24,7 @@ final class TableSearch {
     }
     List<String> doubts = new ArrayList<>();
     for (int host = 0; host < hosts.count(); host++) {
-      try (Connection other = hosts.connectTo(host)) {
+      try (Connection other = hosts.connectToAsk(host)) {
         if (Schema.exists(other)) {
           SessionSettings.apply(other); // It refuses a standby.
           hosts.startWith(host);

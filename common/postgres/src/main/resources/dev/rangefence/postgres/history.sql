@@ -15,7 +15,7 @@ end $$;
 
 -- Every call checks this, so it asks nothing that is slow. No timeline changes without it: a
 -- promoted standby has a start time of its own. Any change to the synchronous standbys' names changes
--- it too, since the controllers rely on what they found at the admission (H6).
+-- it too, since the controllers rely on what they found at the admission (H5).
 create or replace function rangefence.instance() returns bigint language plpgsql stable as $$
 begin
   if pg_is_in_recovery() then
@@ -145,10 +145,8 @@ begin
   end if;
 end $$;
 
--- Like confirm, but it always commits, so the standby had not been promoted at the call (H7).
--- Awaited is how many standbys that speaks for, 0 if there are others, and null if none was ever seen.
--- Forgotten says that the controllers no longer wait for the caller before they use a copy, since
--- none of its guards is left (H6). The primary does not know of every copy.
+-- Like confirm, but it always commits, so it hangs if the synchronous standby is away.
+-- A cache server of release 0.4.1 names itself here, to go on without the controllers. None may (H7).
 create or replace procedure rangefence.reach_standbys(
   instance bigint, known bigint[], caller bigint, inout counts bigint[] default null,
   inout awaited int default null, inout forgotten boolean default null)
@@ -157,12 +155,9 @@ begin
   commit; set transaction isolation level read committed, read write;
   set local lock_timeout = '1s';
   select rangefence.counts() into strict counts where rangefence.require(instance, known);
-  select not exists (select from rangefence.guards where holder = caller and not lost),
-      case when had_standby then 0 end
-    into strict forgotten, awaited from rangefence.meta;
-  if rangefence.awaited_standbys() > 0 then
-    select case when awaited_origin <> 0 then rangefence.awaited_standbys() else 0 end
-      into strict awaited from rangefence.meta;
+  if caller <> 0 then
+    raise exception 'no controller answers, and nothing is served without them' using errcode = 'RF001';
+  elsif rangefence.awaited_standbys() > 0 then
     perform rangefence.unlock();
     perform rangefence.take_slot(28, 4, 0);
     commit;
@@ -185,37 +180,19 @@ begin
   commit;
 end $$;
 
--- Notes that the holder's process has closed its gate for good, and so uses no copy of the database
--- (H6). The controllers may be stopping too, so it tells them by a row of slot -3.
-create or replace procedure rangefence.depart(holder bigint) language plpgsql as $$
-begin
-  commit; set transaction isolation level read committed, read write;
-  perform rangefence.unlock();
-  set local synchronous_commit = local;
-  delete from rangefence.slots where slot = -3 and commits in (
-    select commits from rangefence.slots where slot = -3 order by age(xmin) offset 4096);
-  insert into rangefence.slots values (-3, holder) on conflict do nothing;
-  commit;
-end $$;
-
 -- Voids every guard: a restored one may match the token of a write that is still on its way (H4).
--- The record of awaited standbys stays until the admission that follows, so that a leader which
--- never hears of this commit can ask was_awaited again.
 create or replace procedure rangefence.begin_life(
   inout instance bigint, new_life bigint, floor bigint,
   inout lineage bigint default null, inout counts bigint[] default null)
 language plpgsql as $$
-declare
-  awaited bigint;
 begin
   commit; set transaction isolation level read committed, read write;
   perform rangefence.unlock();
   perform rangefence.take_slot(1, 27, null);
   perform rangefence.require(instance, '{}');
-  select awaited_origin into strict awaited from rangefence.meta;
   perform rangefence.record_admission(floor);
   update rangefence.meta
-    set life = new_life, awaited_origin = awaited, highest_token = greatest(highest_token, floor);
+    set life = new_life, highest_token = greatest(highest_token, floor);
   delete from rangefence.guards;
   perform rangefence.settled_guard_at(0);
   instance := rangefence.instance();

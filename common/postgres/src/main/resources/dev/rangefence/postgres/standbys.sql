@@ -1,7 +1,4 @@
--- Whether a standby that is promoted has every acknowledged commit, whoever knew of it (H6).
---
--- It has if each commit waited for every standby. The primary records that in meta, in a counted
--- commit: so a standby either has the latest record, or lacks a commit that the controllers know.
+-- Admissions, and what a primary knows of its standbys (H2, H5, H9).
 
 -- How many standbys each commit waits for.
 create or replace function rangefence.awaited_standbys() returns int language plpgsql stable as $$
@@ -25,23 +22,11 @@ begin
         or strpos(names, '*') > 0 or strpos(names, lower(r.application_name)) > 0));
 end $$;
 
-create or replace function rangefence.awaits_every_standby() returns boolean language plpgsql as $$
-begin
-  return rangefence.awaited_standbys() >= greatest(1, rangefence.followers());
-end $$;
-
--- The record that commits on these tables wait for so many standbys.
-create or replace function rangefence.awaited_record(standbys int) returns bigint
-language plpgsql as $$
-begin
-  return rangefence.fingerprint(concat_ws(' ', rangefence.origin(), standbys));
-end $$;
-
 -- The count of slot 0 leaps to a fresh token, which no copy can reach by admissions that failed.
 -- But a restore takes tokens back, so a former database can have leapt over its successor's count.
 -- Each count that slot 0 leaves therefore stays, as a row of slot -1 (H3).
 -- All counts stay too, in the slots from -64 down, which Accounts.java explains (H10).
--- The rows of slot -4 are the processes that sent the log when a leader last looked (H7).
+-- Only earlier releases used slots -3 and -4. Slot -5 is explained in AdoptionNote.java.
 create or replace function rangefence.record_admission(token bigint) returns void
 language plpgsql as $$
 declare
@@ -53,64 +38,25 @@ begin
     from unnest(ended || (rangefence.counts())[2:]) with ordinality as counts(c, n)
     where c > 0 on conflict do nothing;
   update rangefence.slots set commits = token where slot = 0 and commits < token;
-  delete from rangefence.slots where slot = -4;
-  insert into rangefence.slots
-    select -4, pid from pg_stat_replication where application_name <> 'pg_basebackup' on conflict do nothing;
+  delete from rangefence.slots where slot in (-3, -4);
   update rangefence.meta
     set objects_id = rangefence.id_of('rangefence.objects'), slots_id = rangefence.id_of('rangefence.slots'),
       had_standby = had_standby or rangefence.followers() > 0,
-      awaited_origin = case when rangefence.awaits_every_standby()
-        then rangefence.awaited_record(rangefence.awaited_standbys()) else 0 end;
+      awaited_origin = 0;
 end $$;
 
--- Withdraws the record once a standby follows that commits do not wait for. It stays withdrawn until
--- the next admission, since that standby may be promoted long after it was last connected. The
--- commit need not wait: it enters the marks when a later one has.
+-- Notes that there is a standby, which a recovery must then hear of (H9).
 create or replace procedure rangefence.review_standbys(instance bigint) language plpgsql as $$
 begin
   commit; set transaction isolation level read committed, read write;
   set local lock_timeout = '1s';
-  if rangefence.instance() = instance and (select awaited_origin <> 0 from rangefence.meta)
-      and not rangefence.awaits_every_standby() then
-    perform rangefence.unlock();
-    set local synchronous_commit = local;
-    insert into rangefence.slots values (-1, rangefence.take_slot(0, 1, 1) / 32 - 1)
-      on conflict do nothing;
-    update rangefence.meta set awaited_origin = 0;
-  end if;
   if rangefence.instance() = instance and (select not had_standby from rangefence.meta)
       and rangefence.followers() > 0 then
     perform rangefence.unlock();
     set local synchronous_commit = local;
     update rangefence.meta set had_standby = true;
   end if;
-  -- One that has left is forgotten only while commits can do without it.
-  if rangefence.instance() = instance and rangefence.awaited_standbys() > 0 and (
-      select not noted @> array_agg(pid::bigint) or (not noted <@ array_agg(pid::bigint)
-        and rangefence.awaited_standbys()
-          <= count(*) filter (where strpos(names, '*') + strpos(names, lower(application_name)) > 0))
-      from pg_stat_replication, lower(current_setting('synchronous_standby_names')) names,
-        (select array(select commits from rangefence.slots where slot = -4) as noted) rows
-      where application_name <> 'pg_basebackup' group by noted) then
-    perform rangefence.unlock();
-    set local synchronous_commit = local;
-    delete from rangefence.slots where slot = -4;
-    insert into rangefence.slots
-      select -4, pid from pg_stat_replication where application_name <> 'pg_basebackup' on conflict do nothing;
-  end if;
   commit;
-end $$;
-
--- The primary does not see a standby's own standbys, so the caller says how many its address names.
--- A server that recovered from an archive has received no log, and a dump has another origin. Tables
--- with no record were last admitted by a release that kept none, and whose lineages were others.
-create or replace function rangefence.was_awaited(instance bigint, standbys int) returns boolean
-language plpgsql as $$
-begin
-  return rangefence.require(instance, '{}') and (
-    select awaited_origin is null
-      or (awaited_origin = rangefence.awaited_record(standbys) and pg_last_wal_receive_lsn() is not null)
-    from rangefence.meta);
 end $$;
 
 -- A standby may hold commits that it has not replayed, and after a restart it does not say so. But
@@ -157,3 +103,16 @@ begin
   end loop;
   return false;
 end $$;
+
+-- A leader of release 0.4.1 asks whether a copy may be used while a cache server is silent. It may if
+-- that server needs reach_standbys to go on alone, which refuses it.
+create or replace function rangefence.was_awaited(instance bigint, standbys int) returns boolean
+language plpgsql as $$
+begin
+  return rangefence.require(instance, '{}') and (select had_standby from rangefence.meta);
+end $$;
+
+-- Nothing needs these three. pg_restore --clean of an earlier release's dump fails if it cannot drop them.
+create or replace function rangefence.awaits_every_standby() returns boolean return false;
+create or replace function rangefence.awaited_record(standbys int) returns bigint return 0;
+create or replace procedure rangefence.depart(holder bigint) language sql as '';

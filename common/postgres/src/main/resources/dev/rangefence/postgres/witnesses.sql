@@ -11,7 +11,7 @@ do $$ begin
   end if;
 end $$;
 
--- See standbys.sql. The first is 0 if a commit may be acknowledged before some standby has it.
+-- Only earlier releases use the first, and their dumps have it. For the second, see standbys.sql.
 alter table rangefence.meta add awaited_origin bigint, add had_standby boolean not null default false;
 
 -- Which objects went with which counts at the latest admission. A whole restore replaces both tables.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
-import dev.rangefence.store.HolderId;
 import dev.rangefence.store.history.Sighting;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -125,19 +124,6 @@ class MaintenanceTest {
   }
 
   @Test
-  void aCacheServerThatStopsSaysSoInEveryLaterCopy() {
-    HolderId holder = new HolderId(7);
-    try (Node stopping = new Node(server.url())) {
-      stopping.store.gate().trustRulingWhile(() -> true, holder);
-      assertThat(departed()).isEmpty();
-    }
-    server.runClient("pg_dump", "-Fc", "-f", "dump", "postgres");
-    server.runClient("pg_restore", "--clean", "-d", "postgres", "dump");
-
-    assertThat(departed()).containsExactly(holder);
-  }
-
-  @Test
   void aCacheServerThatStartsWhileItIsAwayWaitsAndSaysWhy() {
     var cluster = node.storage.clusterId().join();
     server.close();
@@ -188,10 +174,5 @@ class MaintenanceTest {
     assertThat(Connections.to(url, null).getApplicationName()).isEqualTo("shop");
     assertThat(Connections.overriddenIn(url)).containsExactly("socketTimeout");
     assertThat(Connections.overriddenIn(server.url())).isEmpty();
-  }
-
-  private List<HolderId> departed() {
-    long instance = node.instance().id();
-    return node.await(s -> s.departed(instance));
   }
 }

@@ -40,7 +40,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.jdbc.PgConnection;
 import org.postgresql.jdbc.PgDatabaseMetaData;
 
-/** What a standby can vouch for (H6), and what a primary may still say once it has a rival (H7). */
+/** Which of several hosts is used (H6, H9), and what a former primary may still say (H7). */
 @Timeout(120)
 class PromotionsTest {
   @TempDir Path folder;
@@ -57,6 +57,7 @@ class PromotionsTest {
     node = new Node(both());
     node.install(TOKEN);
     assertThat(node.write("door", 1, "granted")).isEqualTo(APPLIED);
+    admitAs(1);
   }
 
   @AfterEach
@@ -64,18 +65,17 @@ class PromotionsTest {
     Servers.close(node, primary, standby, another);
   }
 
-  /** Only a commit can tell in the first case, and only the other host in the second. */
+  /** The former primary cannot know whether the cluster has gone on with some copy. */
   @ParameterizedTest
-  @CsvSource({"*, false", "'', true"})
-  void aFormerPrimaryAnswersNoServerThatNoControllerWaitsFor(String names, boolean namesBoth) {
+  @CsvSource({"*, false", "*, true", "'', false", "'', true"})
+  void noPrimaryAnswersAServerOutsideTheControllersTerm(String names, boolean namesBoth) {
     name(names);
     assertThat(admit()).isInstanceOf(Instance.class);
     try (Node cutOff = new Node(namesBoth ? both() : primary.url())) {
-      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
       assertThat(cutOff.read("door")).isEqualTo("granted");
       assertThat(guardsStand(cutOff)).isTrue();
 
-      standby.promote();
+      cutOff.store.gate().trustRulingWhile(() -> false);
 
       assertThatThrownBy(() -> guardsStand(cutOff)).hasCauseInstanceOf(StoreUnavailable.class);
       assertThatThrownBy(() -> cutOff.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
@@ -83,99 +83,127 @@ class PromotionsTest {
   }
 
   @Test
-  void norOnceItHasANewStandby() throws IOException {
-    awaitTheStandby();
-    try (Node cutOff = new Node(both())) {
-      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
-      assertThat(cutOff.read("door")).isEqualTo("granted");
-      another = follow("another");
+  void aServerOfTheLastReleaseGetsNoProofThatItMayGoOnAlone() {
+    String call = "call rangefence.reach_standbys(" + node.instance().id() + ", '{}', 7)";
 
-      standby.promote();
-
-      assertThatThrownBy(() -> cutOff.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
-    }
+    assertThatThrownBy(() -> primary.sql(call)).hasStackTraceContaining("no controller answers");
   }
 
-  /** Two names may be two proxies, which both lead to the primary. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void evenIfTheAddressNamesOnlyThePrimary(boolean twice) throws IOException {
-    long former = awaitTheStandby();
-    try (Node cutOff = cutOffAt(twice ? primaryAnd(primary) : primary.url())) {
-      standby.promote();
-      awaitSenders(0);
-      another = follow("another");
-      if (twice) {
-        reviewAndLook(former);
-      }
+  @ValueSource(strings = {"promoted", "dump", "files"})
+  void aCopyOnANamedHostIsNotUsedWhileThePrimaryIsDownUntilItIsAdopted(String how)
+      throws IOException {
+    node.admit();
+    makeACopy(how);
+    primary.close();
 
-      assertThatThrownBy(() -> guardsStand(cutOff)).hasMessageContaining("does not name");
-      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("does not name");
+    awaitAdviceToAdopt(node);
+    try (Node restarted = new Node(standbyFirst())) {
+      awaitAdviceToAdopt(restarted);
     }
-  }
+    assertThat(node.write("door", 2, "revoked")).isNotEqualTo(APPLIED);
 
-  /** A proxy's name for the read-only role does so. */
-  @Test
-  void orIfItsSecondNameComesToLeadToTheNewStandby() throws IOException {
-    awaitTheStandby();
-    standby.promote();
-    awaitSenders(0);
-    another = follow("another");
-
-    try (Node cutOff = cutOffAt(primaryAnd(another))) {
-      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("may have been promoted");
+    Sighting adopted = adopt(nameOf(standby));
+    assertThat(adopted.objection(node.store.gate().mark())).isNull();
+    assertThat(node.look()).isEqualTo(adopted);
+    assertThat(adopt(nameOf(standby))).isEqualTo(adopted);
+    try (Node nextLeader = new Node(both())) {
+      assertThat(nextLeader.look()).isEqualTo(adopted);
     }
   }
 
   @Test
-  void anUnnamedStandbyThatHasRestartedCountsOnceTheLeaderHasSeenIt() throws IOException {
-    long inUse = awaitTheStandby();
+  void aPrimaryThatRestartsBesideADrillNeedsNoAdoption() throws IOException {
+    node.admit();
+    long lineage = node.instance().lineage();
+    promoteOnceCaughtUp();
+    primary.close();
+    awaitAdviceToAdopt(node);
+
+    primary = LocalPostgres.start(folder.resolve("primary"), primary.port(), List.of());
+
+    assertThat(node.instance().lineage()).isEqualTo(lineage);
+  }
+
+  @Test
+  void aLoneHostInTheAddressNeedsNoAdoption() {
+    promoteOnceCaughtUp();
+
+    try (Node behindOneName = new Node(standby.url())) {
+      assertThat(behindOneName.<Sighting>await(RestorableStore::look)).isInstanceOf(Instance.class);
+    }
+  }
+
+  @Test
+  void aPrimaryThatTheLastReleaseAdmittedIsAdoptedByItsUse() throws IOException {
+    node.admit();
+    primary.sql("set rangefence.guarded = yes; delete from rangefence.slots where slot = -5");
+    reviewAndLook(node.instance().id());
+
+    try (Node nextLeader = new Node(both())) {
+      assertThat(nextLeader.<Sighting>await(RestorableStore::look)).isInstanceOf(Instance.class);
+    }
+  }
+
+  @Test
+  void neitherAStandbyNorAnUnnamedOrAmbiguousHostIsAdopted() {
+    assertThat(adopt(nameOf(standby)))
+        .isInstanceOf(Sighting.Unreachable.class)
+        .asString()
+        .contains("it is a standby");
+    for (String name : List.of("127.0.0.1", "db9", "", "'; drop schema rangefence")) {
+      assertThat(adopt(name))
+          .isInstanceOf(Sighting.Unfit.class)
+          .asString()
+          .contains(nameOf(primary), nameOf(standby));
+    }
+  }
+
+  @Test
+  void anAdoptedHostThatLacksCommitsIsRefusedAndDisplacesNoPrimary() {
+    node.admit();
+    long inUse = node.instance().id();
+    promoteOnceCaughtUp();
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+    CommitMark acknowledged = node.store.gate().mark();
+
+    assertThat(adopt(nameOf(standby)).objection(acknowledged)).contains("lacks acknowledged");
+    assertThat(node.instance().id()).isEqualTo(inUse);
+
+    primary.close();
+    assertThat(objectionTo(acknowledged)).contains("lacks acknowledged commits");
+  }
+
+  private void makeACopy(String how) throws IOException {
+    if (how.equals("promoted")) {
+      promoteOnceCaughtUp();
+      return;
+    }
     standby.close();
-    awaitSenders(0);
-    standby = Servers.start(folder.resolve("standby"), primary.asPrimary());
-    awaitSenders(1);
-    try (Node cutOff = cutOffAt(primary.url())) {
-      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("does not name");
-
-      reviewAndLook(inUse);
-
-      assertThat(cutOff.read("door")).isEqualTo("granted");
+    if (how.equals("files")) {
+      primary.backUpTo(folder.resolve("copy"), false);
+    }
+    standby = LocalPostgres.start(folder.resolve("copy"), standby.port(), List.of());
+    if (how.equals("dump")) {
+      primary.runClient("pg_dump", "-Fc", "-f", "dump", "postgres");
+      standby.runClient("pg_restore", "-d", "postgres", folder.resolve("primary/dump").toString());
     }
   }
 
-  @Test
-  void aNamedHostThatFollowsAPromotedOneStopsSuchAServer() throws IOException {
-    standby.promote();
-    standby.backUpTo(folder.resolve("another"), true);
-    another = Servers.start(folder.resolve("another"), standby.asPrimary());
-
-    try (Node cutOff = cutOffAt(primaryAnd(another))) {
-      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("another primary");
-    }
+  private void awaitAdviceToAdopt(Node looker) {
+    Servers.await(() -> {
+      assertThat(looker.<Sighting>await(RestorableStore::look))
+          .isInstanceOf(Sighting.Unreachable.class);
+      return looker.store.gate().problem().orElse("").contains(adviceToAdopt());
+    });
   }
 
-  /** The controllers would let the database move to other hosts, with no regard to that server. */
-  @Test
-  void soDoesTheLossOfItsLastGuardThoughEveryHostIsNamed() {
-    awaitTheStandby();
-    try (Node cutOff = cutOffAt(both())) {
-      assertThat(cutOff.read("door")).isEqualTo("granted");
-
-      node.await(s -> s.install(Interval.ALL, TOKEN.next(), new HolderId(7)));
-
-      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("may have been promoted");
-    }
+  private String adviceToAdopt() {
+    return "rangefence adopt " + nameOf(standby);
   }
 
-  private static Node cutOffAt(String url) {
-    Node cutOff = new Node(url);
-    cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
-    return cutOff;
-  }
-
-  private void awaitSenders(int count) {
-    Servers.await(
-        () -> Integer.parseInt(primary.sql("select count(*) from pg_stat_replication")) == count);
+  private Sighting adopt(String host) {
+    return node.await(s -> s.adopt(host, s.gate().mark()));
   }
 
   @Test
@@ -194,41 +222,20 @@ class PromotionsTest {
   }
 
   @Test
-  void soIsOneThatLacksNothingButWaitsForTheStandbyThatSucceededIt() {
+  void aFailedAdmissionNamesThePromotedStandbyForWhichThePrimaryWaits() {
     name("*");
-    assertThat(admit()).isInstanceOf(Instance.class);
-    long former = node.instance().id();
+    long former = ((Instance) admit()).id();
     standby.promote();
-    long promoted;
-    try (Node other = new Node(standby.url())) {
-      promoted = other.instance().id();
-    }
 
-    while (node.instance().id() != promoted) {
-      assertThat(node.<Sighting>await(s -> s.admit(former, 0, TOKEN.next().next())))
-          .isInstanceOf(Sighting.Unreachable.class);
-      Servers.pause();
-    }
-  }
+    Servers.await(() -> admit().toString().contains(adviceToAdopt()));
+    assertThat(node.instance().id()).isEqualTo(former);
 
-  @Test
-  void alsoIfItNeverRestarted() {
-    name("*");
-    assertThat(admit()).isInstanceOf(Instance.class);
-    node.admit();
-    long former = node.instance().id();
-    promoteOnceCaughtUp();
-
-    assertThat(node.write("door", 2, "revoked")).isNotEqualTo(APPLIED);
-    node.store.reviewStandbys(former);
-    node.look();
-
-    assertThat(node.instance().id()).as("the instance that it turns to").isNotEqualTo(former);
+    assertThat(adopt(nameOf(standby))).isEqualTo(node.look());
   }
 
   /** The paused sender stands for a cut link: the primary still lists its standby. */
   @Test
-  void alsoIfItTakesItsStandbyForConnectedAndNobodyWrites() throws Exception {
+  void aPrimaryWhoseStandbyWasPromotedIsLeftOnlyAtItsAdoptionWhichHealthAsksFor() throws Exception {
     long former = awaitTheStandby();
     awaitReplay();
     String sender = primary.sql("select pid from pg_stat_replication");
@@ -236,8 +243,14 @@ class PromotionsTest {
     try {
       standby.promote();
 
-      Servers.await(() -> reviewAndLook(former) != former);
-      assertThat(primary.sql("select pid from pg_stat_replication")).isEqualTo(sender);
+      Servers.await(() -> reviewAndLook(former) != former || problem().contains(adviceToAdopt()));
+      assertThat(node.instance().id()).isEqualTo(former);
+      assertThat(problem()).contains(nameOf(primary));
+
+      Instance adopted = (Instance) adopt(nameOf(standby));
+      for (int look = 0; look < 20; look++) {
+        assertThat(node.instance().id()).isEqualTo(adopted.id());
+      }
     } finally {
       signal("-CONT", sender);
     }
@@ -255,19 +268,7 @@ class PromotionsTest {
   }
 
   @Test
-  void norWhileItsSynchronousStandbyRestarts() throws IOException {
-    another = follow("another");
-    long inUse = awaitTheStandby();
-    promoteOnceCaughtUp();
-
-    another.close();
-
-    Servers.await(() -> reviewAndLook(inUse) != inUse || problem().contains(nameOf(standby)));
-    assertThat(node.instance().id()).isEqualTo(inUse);
-  }
-
-  @Test
-  void norByANodeThatStartsAndMeetsThatHostFirst() {
+  void aNodeThatStartsAndMeetsADrillsHostFirstTurnsToThePrimary() {
     Instance inUse = node.instance();
     promoteOnceCaughtUp();
 
@@ -276,177 +277,6 @@ class PromotionsTest {
 
       assertThat(restarted.instance().id()).isEqualTo(inUse.id());
       assertThat(restarted.read("door")).isEqualTo("granted");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void norWhileItIsDownThoughNobodyHasWrittenSinceTheTrialBegan(boolean awaitsAStandby)
-      throws IOException {
-    another = follow("another");
-    long inUse = awaitsAStandby ? awaitTheStandby() : node.instance().id();
-    promoteOnceCaughtUp();
-
-    assertThatTheTrialFallsBehind(inUse);
-  }
-
-  @Test
-  void norForACopyThatWasStartedOnTheSameTimeline() throws IOException {
-    standby.close();
-    primary.backUpTo(folder.resolve("copy"), false);
-    standby = LocalPostgres.start(folder.resolve("copy"), standby.port(), List.of());
-
-    assertThatTheTrialFallsBehind(node.instance().id());
-  }
-
-  private void assertThatTheTrialFallsBehind(long inUse) {
-    Instance onTrial;
-    try (Node other = new Node(standby.url())) {
-      onTrial = other.instance();
-    }
-
-    Servers.await(
-        () -> reviewAndLook(inUse) != inUse || !onTrial.mark().covers(node.store.gate().mark()));
-    primary.close();
-
-    assertThat(node.instance().id()).isEqualTo(onTrial.id());
-    assertThat(objectionTo(node.store.gate().mark())).contains("lacks acknowledged commits");
-  }
-
-  @Test
-  @ExpectedToFail("that is just what a fail-over looks like")
-  void norIfItGoesDownAsTheTrialBegins() {
-    promoteOnceCaughtUp();
-
-    primary.close();
-
-    assertThat(objectionTo(node.store.gate().mark())).isNotNull();
-  }
-
-  /** The paused sender stands for a cut link, so the primary still tries to commit. */
-  @Test
-  void butAPrimaryCountsNoCommitOnceItsSynchronousStandbyIsPromoted() throws Exception {
-    long former = awaitTheStandby();
-    awaitReplay();
-    String counts = primary.sql("select rangefence.counts()");
-    String sender = primary.sql("select pid from pg_stat_replication");
-    signal("-STOP", sender);
-    try (Connection toPrimary = Connections.to(primary.url(), null).getConnection()) {
-      standby.promote();
-
-      node.storage.lanes().commits.review(former, Standing.of(toPrimary), true);
-
-      String waiting = "select count(*) from pg_stat_activity where wait_event = 'SyncRep'";
-      Servers.await(() -> !primary.sql(waiting).equals("0"));
-      assertThat(primary.sql("select rangefence.counts()")).isEqualTo(counts);
-    } finally {
-      signal("-CONT", sender);
-    }
-  }
-
-  @Test
-  void norIfItRestartsTooAndTheRefusalNamesBoth() throws IOException {
-    another = follow("another");
-    awaitTheStandby();
-    promoteOnceCaughtUp();
-    another.close();
-    primary.close();
-    primary =
-        LocalPostgres.start(
-            folder.resolve("primary"), primary.port(), List.of(), "synchronous_standby_names='*'");
-    long restarted = node.instance().id();
-
-    Servers.await(
-        () -> node.instance().id() != restarted || admit().toString().contains(nameOf(standby)));
-
-    assertThat(node.instance().id()).isEqualTo(restarted);
-    assertThat(admit().toString()).contains(nameOf(primary), nameOf(standby));
-  }
-
-  /** The primary has never seen that host, and the address does not name its standby. */
-  @Test
-  void norForAHostWithoutWhichItHasCommitted() throws IOException, SQLException {
-    another = standby;
-    primary.backUpTo(folder.resolve("far"), true);
-    standby = Servers.start(folder.resolve("far"), another.asPrimary());
-    node.close();
-    node = new Node(both());
-    long inUse = awaitTheStandby();
-    promoteOnceCaughtUp();
-    awaitProbes(inUse);
-
-    another.close();
-
-    Servers.await(() -> reviewAndLook(inUse) != inUse || problem().contains(nameOf(standby)));
-    assertThat(node.instance().id()).isEqualTo(inUse);
-    assertThat(problem()).contains(nameOf(primary), nameOf(standby));
-    try (Connection toPrimary = Connections.to(primary.url(), null).getConnection();
-        Connection toTrial = Connections.to(standby.url(), null).getConnection()) {
-      Stall stall = node.storage.lanes().commits.stallOf(inUse, Standing.of(toPrimary));
-      assertThat(stall.isDueTo(toTrial, 1)).as("even if it lacked no counted commit").isFalse();
-    }
-  }
-
-  @Test
-  void aStandbyWhichMayConfirmNoCommitIsNoReasonToStay() throws IOException {
-    primary.backUpTo(folder.resolve("replica"), true);
-    String named = primary.asPrimary().replace("user=", "application_name=reports user=");
-    another = Servers.start(folder.resolve("replica"), named);
-    awaitSenders(2);
-    nameThreeHosts();
-    name("walreceiver");
-    Servers.await(() -> admit() instanceof Instance);
-    node.admit();
-    long former = node.instance().id();
-    awaitProbes(former);
-
-    standby.promote();
-
-    Servers.await(() -> reviewAndLook(former) != former || problem().contains("a primary too"));
-    assertThat(node.instance().id()).isNotEqualTo(former);
-  }
-
-  @Test
-  void norIsOneThatLeftBeforeThePromotion() throws IOException {
-    another = follow("another");
-    long former = awaitTheStandby();
-    another.close();
-    awaitSenders(1);
-    awaitProbes(former);
-
-    standby.promote();
-
-    Servers.await(() -> reviewAndLook(former) != former || problem().contains("a primary too"));
-    assertThat(node.instance().id()).isNotEqualTo(former);
-  }
-
-  @Test
-  void butOneThatCameAfterATrialBeganIsNoReasonToLeave() throws IOException, SQLException {
-    another = follow("another");
-    long inUse = awaitTheStandby();
-    promoteOnceCaughtUp();
-    awaitSenders(1);
-    primary.backUpTo(folder.resolve("replica"), true);
-    String named = primary.asPrimary().replace("user=", "application_name=reports user=");
-    try (LocalPostgres _ = Servers.start(folder.resolve("replica"), named);
-        Connection toTrial = Connections.to(standby.url(), null).getConnection()) {
-      awaitSenders(2);
-      name("walreceiver");
-      try (Connection toPrimary = Connections.to(primary.url(), null).getConnection()) {
-        assertThat(new Stall(inUse, Standing.of(toPrimary), 0).isDueTo(toTrial, 2)).isFalse();
-      }
-    }
-  }
-
-  /** A probe begins only once the one before it has returned. */
-  private void awaitProbes(long admitted) {
-    String latest = "select max(xmin::text::bigint) from rangefence.slots where slot in (28, 29)";
-    for (int probe = 0; probe < 3; probe++) {
-      String before = primary.sql(latest);
-      Servers.await(() -> {
-        node.store.reviewStandbys(admitted);
-        return !primary.sql(latest).equals(before);
-      });
     }
   }
 
@@ -470,27 +300,14 @@ class PromotionsTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, lacks acknowledged commits", "false, a synchronous standby of its own"})
-  void healthNamesBothIfNeitherWillDoUntilOneCommits(boolean lacks, String why) throws IOException {
-    if (lacks) {
-      promoteOnceCaughtUp();
-      assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
-      another = follow("another");
-    }
+  @Test
+  void healthNamesAStalledPrimaryUntilItCommitsAgain() throws IOException {
     long inUse = awaitTheStandby();
-    if (lacks) {
-      another.close();
-    } else {
-      standby.sql("alter system set synchronous_standby_names = '*'");
-      standby.sql("select pg_reload_conf()");
-      promoteOnceCaughtUp();
-    }
+    promoteOnceCaughtUp();
+    Servers.await(() -> reviewAndLook(inUse) != inUse || problem().contains(adviceToAdopt()));
 
-    Servers.await(() -> reviewAndLook(inUse) != inUse || problem().contains(why));
-    assertThat(problem()).contains(nameOf(primary), nameOf(standby), why);
+    another = follow("another");
 
-    another = follow("third");
     Servers.await(() -> reviewAndLook(inUse) == inUse && problem().isEmpty());
     assertThat(node.write("door", 3, "revoked")).isEqualTo(APPLIED);
   }
@@ -508,18 +325,17 @@ class PromotionsTest {
   }
 
   private long reviewAndLook(long admitted) {
-    node.store.reviewStandbys(admitted);
+    node.store.review(admitted);
     return node.instance().id();
   }
 
   @Test
-  @ExpectedToFail("a server cannot tell a restored backup elsewhere from dead controllers")
   void aServerThatIsCutOffStopsOnceTheClusterGoesOnFromABackup() throws IOException {
     try (LocalPostgres former = Servers.start(folder.resolve("former"));
         Node cutOff = new Node(former.url())) {
       cutOff.install(TOKEN);
       assertThat(cutOff.write("door", 1, "granted")).isEqualTo(APPLIED);
-      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+      cutOff.store.gate().trustRulingWhile(() -> false);
       former.backUpTo(folder.resolve("backup"), false);
       another = Servers.start(folder.resolve("backup"));
       try (Node leader = new Node(another.url())) {
@@ -603,6 +419,8 @@ class PromotionsTest {
   void alsoOneThatOnlyAnEarlierReleaseHasUsed() {
     CommitMark wanted = goOnWithLowerTokensThanTheFormerPrimaryHas().mark();
     forgetAdmissions();
+    node.close();
+    node = new Node(primary.url()); // Or it would turn to the successor.
 
     assertThat(objectionTo(wanted)).isNotNull();
   }
@@ -621,8 +439,9 @@ class PromotionsTest {
     admitAs(10);
     admitAs(20);
     forgetAdmissions();
-    primary.sql("set rangefence.guarded = yes; update rangefence.meta set awaited_origin = 1");
-    node.store.reviewStandbys(node.instance().id());
+    primary.sql( // As a leader of release 0.4.1 does once it sees a further standby.
+        "set rangefence.guarded = yes;"
+            + " insert into rangefence.slots values (-1, rangefence.take_slot(0, 1, 1) / 32 - 1)");
     assertThat(node.instance().mark().lastAdmission()).isEqualTo(21);
     admitAs(30);
     admitAs(40);
@@ -680,7 +499,6 @@ class PromotionsTest {
   }
 
   @Test
-  @ExpectedToFail("a standby refuses every query of such a transaction")
   void aStandbyIsAskedAlsoIfTransactionsAreSerializableByDefault() {
     awaitReplay();
     String url = both() + "&options=-c%20default_transaction_isolation=serializable";
@@ -716,8 +534,12 @@ class PromotionsTest {
   }
 
   @Test
-  void ofTwoWithTheSameCommitsTheyTakeThePromotedOne() {
+  void aRecoveryTakesAPromotedHostOnlyOnceItIsAdopted() {
     promoteOnceCaughtUp();
+    assertThat(choiceAt(both()).name()).isEqualTo(nameOf(primary));
+    assertThat(choiceAt(standbyFirst()).name()).isEqualTo(nameOf(primary));
+
+    adopt(nameOf(standby));
 
     assertThat(choiceAt(both()).name()).isEqualTo(nameOf(standby));
     assertThat(choiceAt(standbyFirst()).name()).isEqualTo(nameOf(standby));
@@ -761,7 +583,7 @@ class PromotionsTest {
     }
 
     primary.close();
-    primary = Servers.start(folder.resolve("backup"));
+    primary = LocalPostgres.start(folder.resolve("backup"), primary.port(), List.of());
 
     assertThat(choiceAt(both()).ahead()).containsExactly(nameOf(standby));
   }
@@ -779,7 +601,7 @@ class PromotionsTest {
         () -> standby.sql("select pg_last_wal_receive_lsn() >= '" + written + "'").equals("t"));
 
     primary.close();
-    primary = Servers.start(folder.resolve("backup"));
+    primary = LocalPostgres.start(folder.resolve("backup"), primary.port(), List.of());
     if (restarted) {
       standby.close(); // It then no longer says what it has received.
       standby = Servers.start(folder.resolve("standby"), "recovery_min_apply_delay=1h");
@@ -825,6 +647,8 @@ class PromotionsTest {
     promoteOnceCaughtUp();
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
     primary.close();
+
+    adopt(nameOf(standby));
 
     assertThat(choiceAt(both()).unheard()).containsOnlyKeys(nameOf(primary));
     assertThat(choiceAt(standby.url()).unheard()).containsOnlyKeys("a standby or former primary");
@@ -909,22 +733,6 @@ class PromotionsTest {
     }
   }
 
-  /** An operator may promote it and accept the loss, with the former primary still running. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStandbyThatIsNeitherAwaitedNorNamedStopsSuchAServer(boolean seenLater) {
-    try (Node cutOff = new Node(primary.url())) {
-      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
-      if (seenLater) {
-        assertThat(guardsStand(cutOff)).isTrue();
-      }
-      assertThat(admit()).isInstanceOf(Instance.class);
-
-      assertThatThrownBy(() -> guardsStand(cutOff)).hasMessageContaining("does not name");
-      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("does not name");
-    }
-  }
-
   @Test
   void anyChangeToTheStandbysThatAreAwaitedNeedsAnAdmission() {
     name("FIRST 2 (walreceiver, other)");
@@ -932,76 +740,6 @@ class PromotionsTest {
     name("walreceiver");
 
     assertThat(node.write("door", 2, "revoked")).isNotEqualTo(APPLIED);
-  }
-
-  /** The primary has seen no standby in the second case, as when one is fed from the archive. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt(boolean standbySeen) {
-    if (standbySeen) {
-      name("*");
-      assertThat(admit()).isInstanceOf(Instance.class);
-      node.admit();
-    }
-    try (Node cutOff = new Node(primary.url())) {
-      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
-      assertThat(cutOff.read("door")).isEqualTo("granted");
-
-      node.await(s -> s.install(Interval.ALL, TOKEN.next(), new HolderId(7)));
-
-      assertThat(guardsStand(cutOff)).isFalse();
-      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("may have been promoted");
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"*, 1, true", "'', 1, false", "*, 2, false", "'ANY 2 (*)', 2, true"})
-  void aPromotedStandbyVouchesOnlyIfEveryStandbyWasAwaited(
-      String names, int standbys, boolean vouches) throws IOException {
-    if (names.startsWith("ANY")) {
-      another = follow("another");
-      nameThreeHosts();
-    }
-    name(names);
-    long instance = ((Instance) admit()).id();
-    if (standbys == 2 && another == null) {
-      another = follow("another");
-    }
-    assertThat(vouchesOncePromoted(instance)).isEqualTo(vouches);
-  }
-
-  @Test
-  void itGoesOnVouchingUntilItsNewLifeIsAdmitted() {
-    name("*");
-    assertThat(vouchesOncePromoted(((Instance) admit()).id())).isTrue();
-    long promoted = node.instance().id();
-    long begun = ((Instance) node.await(s -> s.beginLife(promoted, 9, TOKEN.next()))).id();
-    assertThat(node.<Boolean>await(s -> s.wasAwaited(begun))).isTrue();
-
-    assertThat(admit()).isInstanceOf(Instance.class);
-    assertThat(node.<Boolean>await(s -> s.wasAwaited(begun))).isFalse();
-  }
-
-  @Test
-  void aStandbysOwnStandbyDoesNotVouch() throws IOException {
-    another = standby;
-    primary.backUpTo(folder.resolve("far"), true);
-    standby = Servers.start(folder.resolve("far"), another.asPrimary());
-    nameThreeHosts();
-    name("*");
-
-    assertThat(vouchesOncePromoted(((Instance) admit()).id())).isFalse();
-  }
-
-  @Test
-  void norDoesOneInWhosePlaceAReceiverOfTheLogConfirms() throws IOException {
-    primary.backUpTo(folder.resolve("receiver"), true);
-    String named = primary.asPrimary().replace("user=", "application_name=pg_receivewal user=");
-    another = Servers.start(folder.resolve("receiver"), named);
-    Servers.await(() -> primary.sql("select count(*) from pg_stat_replication").equals("2"));
-    name("pg_receivewal");
-
-    assertThat(vouchesOncePromoted(((Instance) admit()).id())).isFalse();
   }
 
   @Test
@@ -1012,8 +750,8 @@ class PromotionsTest {
       Hosts hosts =
           Connections.to(primary.url().replace(":" + primary.port(), ":" + far.port()), null);
       for (int leader = 0; leader < 2; leader++) {
-        try (Connection watcher = hosts.getConnection();
-            Standbys standbys = new Standbys(hosts)) {
+        try (Connection watcher = hosts.getConnection()) {
+          Standbys standbys = new Standbys(hosts);
           assertThatCode(() -> standbys.proveWait(watcher, instance)).doesNotThrowAnyException();
         }
       }
@@ -1024,8 +762,8 @@ class PromotionsTest {
   void aReleaseThatSkipsItsStandbyIsRefusedAlsoIfThatIsNamedLater() throws SQLException {
     name("*");
     Hosts hosts = Connections.to(primary.url(), null);
-    try (Connection real = hosts.getConnection();
-        Standbys standbys = new Standbys(hosts)) {
+    try (Connection real = hosts.getConnection()) {
+      Standbys standbys = new Standbys(hosts);
       DatabaseMetaData old =
           new PgDatabaseMetaData(real.unwrap(PgConnection.class)) {
             @Override
@@ -1048,27 +786,6 @@ class PromotionsTest {
       assertThatThrownBy(() -> standbys.proveWait((Connection) watcher, node.instance().id()))
           .hasMessageContaining("update it to 15.13");
     }
-  }
-
-  private void nameThreeHosts() {
-    node.close();
-    node = new Node(both().replace("/postgres?", ",127.0.0.1:" + another.port() + "/postgres?"));
-  }
-
-  private boolean vouchesOncePromoted(long instance) {
-    node.store.reviewStandbys(instance);
-    node.look();
-    String written = primary.sql("select pg_current_wal_flush_lsn()");
-    Servers.await(
-        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
-
-    primary.close();
-    primary = standby;
-    standby = null;
-    primary.promote();
-
-    long promoted = node.instance().id();
-    return node.await(s -> s.wasAwaited(promoted));
   }
 
   @Test

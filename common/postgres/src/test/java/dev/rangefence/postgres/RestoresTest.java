@@ -273,7 +273,7 @@ class RestoresTest {
 
   @Test
   void whileTheyAreSilentNoGuardIsInstalled() {
-    node.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+    node.store.gate().trustRulingWhile(() -> false);
 
     assertThat(node.install(TOKEN.next())).isEqualTo(new InstallResult.Retry());
     assertThat(node.instance().mark()).isEqualTo(before.mark());
@@ -281,11 +281,15 @@ class RestoresTest {
 
   /** As when its owner wakes from a pause that began after the last check. */
   @Test
-  void butAWriteThatIsHandedOverMeetsTheGuard() {
+  void aWriteThatIsHandedOverOutsideTheTermMeetsTheGuardAndEndsAsUnknown() {
     node.install(TOKEN.next());
-    node.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+    node.store.gate().trustRulingWhile(() -> false);
 
-    assertThat(node.write("door", 2, "late")).isEqualTo(new WriteResult.Fenced(TOKEN.next()));
+    assertThat(node.write("door", 2, "late")).isEqualTo(new WriteResult.Doubtful());
+
+    assertThat(server.sql("select count(*) from rangefence.refused")).isEqualTo("1");
+    assertThat(server.sql("select count(*) from rangefence.objects where value = 'late'"))
+        .isEqualTo("0");
   }
 
   /** Returns the marks that wait. */

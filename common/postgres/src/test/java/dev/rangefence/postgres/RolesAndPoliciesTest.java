@@ -93,8 +93,8 @@ class RolesAndPoliciesTest {
     long instance = Long.parseLong(server.sql("select rangefence.instance()"));
 
     Hosts hosts = Connections.to(url, null);
-    try (Standbys standbys = new Standbys(hosts);
-        Connection watcher = hosts.getConnection()) {
+    Standbys standbys = new Standbys(hosts);
+    try (Connection watcher = hosts.getConnection()) {
       assertThatCode(() -> standbys.proveWait(watcher, instance)).doesNotThrowAnyException();
     }
   }

@@ -8,6 +8,7 @@ import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.AdminMessage.SetController;
 import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.controller.leader.Adoption;
 import dev.rangefence.controller.leader.Leader;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
@@ -368,6 +369,8 @@ public final class Controller {
     } else if (request instanceof AdminMessage.Dispute) {
       leading.noteDispute();
       return completedFuture(new AdminMessage.Done());
+    } else if (request instanceof AdminMessage.Adopt(String host)) {
+      return Adoption.of(host, store, machine.state(), leader != null && halt == null);
     } else if (request instanceof AdminMessage.ListExpired) {
       return completedFuture(new AdminMessage.Expired(expired.list(machine.state())));
     } else if (request instanceof SetController change) {

@@ -34,7 +34,6 @@ import java.util.stream.Stream;
  */
 final class FakeDatabase {
   private final Map<String, Client> clients = new HashMap<>();
-  private final List<HolderId> departed = new ArrayList<>();
   private final List<CommitMark> accounts = new ArrayList<>();
   private long instance = 1;
   private List<String> ahead = List.of();
@@ -47,8 +46,10 @@ final class FakeDatabase {
   private Token formerToken = Token.NONE;
   private boolean successorIsUp;
   private boolean stalled;
+  private boolean adopted = true;
+  private boolean hangs;
+  private long hungAdmission;
   private long acknowledged;
-  private boolean awaited;
   private Token foreignToken = Token.NONE;
   private boolean countsInstalls;
   private boolean lifeAwaitsAdmission;
@@ -102,11 +103,6 @@ final class FakeDatabase {
     foreignToken = token;
   }
 
-  /** As a server's storage does when it is closed. */
-  void noteDepartureOf(String name) {
-    departed.add(gateOf(name).holder());
-  }
-
   void restart() {
     instance++;
   }
@@ -114,7 +110,6 @@ final class FakeDatabase {
   void failOver() {
     instance++;
     lineage++;
-    awaited = false;
   }
 
   /** These other hosts of the address do not answer from now on, and the rest do. */
@@ -132,9 +127,23 @@ final class FakeDatabase {
     stalled = on;
   }
 
-  void failOverToASynchronousStandby() {
+  /** A fail-over among several hosts. The successor is not seen until it is adopted. */
+  void promoteANamedHost() {
     failOver();
-    awaited = true;
+    adopted = false;
+  }
+
+  /** No admission returns until the setting is undone, and the last then commits after all. */
+  Runnable nameAStandbyThatIsAway() {
+    long former = instance;
+    instance += 1000;
+    hangs = true;
+    return () -> {
+      hangs = false;
+      instance = former;
+      earlierAdmissions.add(admissions);
+      admissions = hungAdmission;
+    };
   }
 
   /** Returns what puts a copy of the present database in place, on the same timeline. */
@@ -279,7 +288,10 @@ final class FakeDatabase {
     @Override
     public CompletableFuture<Sighting> look() {
       turnedToSuccessor |= successorIsUp && gate.mark().lastAdmission() == admissions;
-      return later(() -> wire.cut ? new Sighting.Unreachable("cut") : now());
+      return later(() ->
+          wire.cut || !adopted
+              ? new Sighting.Unreachable(wire.cut ? "cut" : "adopt it", !wire.cut)
+              : now());
     }
 
     @Override
@@ -331,6 +343,10 @@ final class FakeDatabase {
         if (wire.cut || on != instance) {
           return new Sighting.Unreachable("another instance");
         }
+        if (hangs) {
+          hungAdmission = fresh.value();
+          return new Sighting.Unreachable("its standby is away");
+        }
         assertThat(lacksAcknowledged()).as("a loss is admitted").isFalse();
         lifeAwaitsAdmission = false;
         return admitted(fresh);
@@ -346,17 +362,13 @@ final class FakeDatabase {
     }
 
     @Override
-    public CompletableFuture<Boolean> wasAwaited(long on) {
-      return later(() -> on == instance && awaited);
+    public CompletableFuture<Sighting> adopt(String host, CommitMark wanted) {
+      adopted = true;
+      return look().thenCompose(seen -> compare(seen, wanted));
     }
 
     @Override
-    public CompletableFuture<List<HolderId>> departed(long on) {
-      return later(() -> List.copyOf(departed));
-    }
-
-    @Override
-    public void reviewStandbys(long on) {
+    public void review(long on) {
       // No standby comes or goes.
     }
 

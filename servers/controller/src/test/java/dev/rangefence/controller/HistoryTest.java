@@ -173,7 +173,7 @@ class HistoryTest {
   @ValueSource(booleans = {false, true})
   void aCopyIsRefusedIfAServerDiedWithItsMark(boolean controllersRestart) {
     start(1);
-    assertThat(commit(owner)).isTrue();
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
     owner.process.crash();
     database.rollBack(1);
     database.failOver();
@@ -186,7 +186,10 @@ class HistoryTest {
     cluster.runFor(seconds(15));
 
     assertRefused();
-    assertThat(database.gateOf(owner.name()).problem()).get().asString().contains(owner.name());
+    assertThat(database.gateOf(owner.name()).problem())
+        .get()
+        .asString()
+        .contains("lacks acknowledged commits");
     assertThat(acceptLoss()).isPositive();
     cluster.settle(seconds(5));
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
@@ -276,14 +279,14 @@ class HistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"restart", "synchronous standby", "long after"})
+  @ValueSource(strings = {"restart", "fail-over", "long after"})
   void aDeadServerHoldsUpNothingThatCannotHaveLostItsCommits(String how) {
     start(1);
     assertThat(commit(owner)).isTrue();
     owner.process.crash();
     switch (how) {
       case "restart" -> database.restart();
-      case "synchronous standby" -> database.failOverToASynchronousStandby();
+      case "fail-over" -> database.failOver();
       default -> {
         cluster.runFor(seconds(10));
         database.failOver();
@@ -294,47 +297,98 @@ class HistoryTest {
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCopyThatWasMadeWhileAllWereStoppedNeedsNobodyUnlessOneWasKilled(boolean oneKilled) {
+  @Test
+  void aCopyThatWasMadeAfterAllWereKilledNeedsNobody() {
     start(1);
     List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
-    for (Owner each : cluster.owners.values()) {
-      each.process.crash();
-      if (!(oneKilled && each.equals(owner))) {
-        database.noteDepartureOf(each.name());
-      }
-    }
+    cluster.owners.values().forEach(each -> each.process.crash());
     database.failOver();
     List.copyOf(cluster.controllers.keySet()).forEach(cluster::startController);
     List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
     cluster.runFor(seconds(20));
 
-    if (oneKilled) {
-      assertRefused();
-      assertThat(database.gateOf(owner.name()).problem().orElseThrow())
-          .contains("former one: " + owner.name() + ".");
-    } else {
-      assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
-    }
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
   @Test
-  void aServerThatComesBackVouchesForTheLeaseThatItLost() {
+  void aPromotedHostIsUsedOnceItIsAdoptedWhichMayBeRepeated() {
     start(1);
+    database.promoteANamedHost();
+    cluster.runFor(seconds(20));
+    assertThat(commit(owner)).isFalse();
+    assertThatThrownBy(() -> cluster.await(cluster.admin.loss())).hasMessageContaining("adopt it");
+
+    cluster.await(cluster.admin.adopt("db2"));
+    cluster.settle(seconds(5));
+    Tenure next = cluster.ownerAt(POSITION).agent.tenureAt(POSITION);
+    cluster.await(cluster.admin.adopt("db2"));
+
+    assertThat(commit(owner)).isTrue();
+    assertThat(next.isUnbroken(POSITION)).isTrue();
+  }
+
+  @Test
+  void aRefusalAsksForTheAdoptionOnceAnUnadoptedHostReplacesTheRefusedOne() {
+    start(1);
+    Runnable whole = database.copy();
+    database.rollBack(1);
+    cluster.runFor(seconds(2));
+    assertRefused();
+
+    whole.run();
+    database.promoteANamedHost();
+    cluster.runFor(seconds(2));
+
+    assertThat(database.gateOf(owner.name()).problem()).contains("adopt it");
+    assertThat(database.gateOf(cluster.leader()).problem()).contains("adopt it");
+  }
+
+  @Test
+  void anAdoptionGivesUpNoCommit() {
+    start(1);
+    database.rollBack(1);
+    database.promoteANamedHost();
+
+    assertThatThrownBy(() -> cluster.await(cluster.admin.adopt("db2")))
+        .hasMessageContaining("accept-loss");
+    cluster.runFor(seconds(5));
+    assertRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAdmissionThatCommitsAfterItWasGivenUpIsNoLoss(boolean leaderChanges) {
+    start(1);
+    Runnable undo = database.nameAStandbyThatIsAway();
+    cluster.runFor(seconds(5));
+    if (leaderChanges) {
+      cluster.crashController(cluster.leader());
+    }
+    undo.run();
+    cluster.runFor(seconds(10));
+
+    assertThat(commit(owner)).isTrue();
+    cluster.runFor(seconds(5));
+    assertThat(cluster.await(cluster.admin.loss())).isEmpty();
+    assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
+  void aServerThatIsCutOffHoldsUpNoFailOverAndTakesNoAnswer() {
+    start(1);
+    Gate gate = database.gateOf(owner.name());
+    long former = ((Ruling.Open) gate.ruling()).instance();
+    assertThat(gate.whenRecorded(former, CommitMark.NONE)).isCompletedWithValue(true);
     cluster.world.wires().hold(owner.name(), "controller-*");
     database.failOver();
     cluster.runFor(seconds(15));
-    Owner other = cluster.otherThan(owner);
-    assertThat(database.gateOf(other.name()).problem()).get().asString().contains(owner.name());
 
-    cluster.world.wires().heal();
-    cluster.runFor(seconds(10));
-    assertThat(commit(other)).isTrue();
+    assertThat(commit(cluster.otherThan(owner))).isTrue();
+    assertThat(gate.whenRecorded(former, CommitMark.NONE)).isCompletedWithValue(false);
   }
 
   @Test
-  void aServerThatTheControllersNoLongerWaitForShowsNothingWithoutProof() {
+  void aServerThatTheControllersNoLongerWaitForKnowsItsRulingToBeOld() {
     start(1);
     database.replaceGateOf(owner.name());
     database.restart();
@@ -619,8 +673,7 @@ class HistoryTest {
   }
 
   @Test
-  @ExpectedToFail("only the leader that ended an admission remembers its counts")
-  void evenIfTheLeaderHasChangedInBetween() {
+  void oneAcceptanceCoversTwoAdmissionsThoughTheLeaderHasChangedInBetween() {
     acceptALossOfTwoAdmissionsBehindTheOwnersBack(() -> {
       cluster.crashController(cluster.leader());
       cluster.runFor(seconds(10));

@@ -51,7 +51,6 @@ final class SimDatabase {
   private long instance = 1;
   private long lineage = 1;
   private long usedInstance;
-  private boolean awaited;
 
   SimDatabase(Loop loop) {
     copy = new DatabaseCopy(loop);
@@ -85,11 +84,6 @@ final class SimDatabase {
     stranded.clear();
   }
 
-  /** Whether it was a standby that every commit waited for. */
-  boolean wasAwaited() {
-    return awaited;
-  }
-
   void restart() {
     instance++;
   }
@@ -112,7 +106,6 @@ final class SimDatabase {
   Runnable failOver(int commits) {
     Runnable bringBack = rollBack(commits);
     lineage = instance;
-    awaited = commits == 0;
     return bringBack;
   }
 
@@ -120,7 +113,6 @@ final class SimDatabase {
     restart();
     copy = next;
     lineage = itsLineage;
-    awaited = false;
   }
 
   /** An operator gives up all that the present copy lacks, also what is yet to reach a client. */

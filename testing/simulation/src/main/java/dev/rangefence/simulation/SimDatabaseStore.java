@@ -209,19 +209,14 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
         });
   }
 
+  /** The address has one host, which needs no word. */
   @Override
-  public CompletableFuture<Boolean> wasAwaited(long instance) {
-    return roundTrip(() -> isRunning(instance) && database.wasAwaited());
-  }
-
-  /** Servers are only ever killed. */
-  @Override
-  public CompletableFuture<List<HolderId>> departed(long instance) {
-    return roundTrip(List::of);
+  public CompletableFuture<Sighting> adopt(String host, CommitMark wanted) {
+    return look().thenCompose(seen -> compare(seen, wanted));
   }
 
   @Override
-  public void reviewStandbys(long instance) {
+  public void review(long instance) {
     // No standby comes or goes.
   }
 
@@ -275,13 +270,11 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
           if (!isReachable() || !admits(ruling, host().now())) {
             return ifNotMade;
           }
-          boolean hasRival = isStranded();
-          if (!hasRival) {
+          if (!isStranded()) {
             database.onUse();
           }
           Answer<R> answer = call.apply(host().copy());
-          // Outside the controllers' term the host must prove that it has none (H7).
-          return () -> !gate.isRulingCurrent() && hasRival ? unavailable() : show(answer);
+          return () -> show(answer);
         };
     return roundTrip(atDatabase).thenCompose(Supplier::get);
   }

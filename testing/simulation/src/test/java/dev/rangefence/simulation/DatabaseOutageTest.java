@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -16,11 +15,6 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What clients of a cluster on a database see while the controllers are silent (H8). */
+/** What clients of a cluster on a database see while the controllers are silent (H7, H8). */
 class DatabaseOutageTest {
   private static final Key DOOR = Key.of("door");
   private static final Bytes GRANTED = Bytes.utf8("granted");
@@ -53,7 +47,7 @@ class DatabaseOutageTest {
   }
 
   @Test
-  void aWriteIsRefusedWithItsCauseAndItsKeyStaysAHit() {
+  void aWriteIsRefusedWithItsCauseAndItsKeyKeepsItsValue() {
     cluster.controllers.forEach(cluster::kill);
     world.runFor(ofMillis(50));
 
@@ -61,12 +55,10 @@ class DatabaseOutageTest {
         .isInstanceOf(WriteOutcome.Refused.class)
         .asString()
         .contains(Gate.UNRECORDED);
-    long hits = cluster.total(Count.HITS);
-    assertThat(read(DOOR)).isEqualTo(GRANTED);
-    assertThat(cluster.total(Count.HITS)).isEqualTo(hits + 1);
 
     cluster.startWhatIsDown();
     world.runFor(ofSeconds(5));
+    assertThat(read(DOOR)).isEqualTo(GRANTED);
     assertThat(write(DOOR, REVOKED)).isInstanceOf(WriteOutcome.Committed.class);
   }
 
@@ -94,57 +86,31 @@ class DatabaseOutageTest {
     cluster.controllers.forEach(cluster::kill);
 
     assertThat(world.await(write)).isInstanceOf(WriteOutcome.Refused.class);
-    assertThat(read(DOOR)).isEqualTo(GRANTED);
-  }
-
-  @Test
-  void theReadersOfSuchKeysCostNoOtherKeyItsMiss() {
-    List<Key> cold = IntStream.range(0, 10).mapToObj(i -> Key.of("cold-" + i)).toList();
-    cold.forEach(key -> write(key, GRANTED));
-    cluster.caches.forEach(cluster::kill);
     cluster.startWhatIsDown();
-    world.runFor(ofSeconds(20));
-    pauseControllers();
-    List<Key> stuck = IntStream.range(0, 12).mapToObj(i -> Key.of("stuck-" + i)).toList();
-    stuck.forEach(key -> client.write(key, REVOKED, Condition.always(), client.writeTimeout()));
-
-    List<CompletableFuture<Versioned>> misses = new ArrayList<>();
-    for (Key key : cold) {
-      for (int reads = 0; reads < 800; reads++) {
-        client.getAsync(stuck.get(reads % stuck.size()));
-        world.runFor(ofMillis(1));
-      }
-      misses.add(client.getAsync(key));
-    }
-    world.runFor(ofSeconds(2));
-
-    assertThat(misses).allMatch(miss -> miss.state() == Future.State.SUCCESS);
+    world.runFor(ofSeconds(10));
+    assertThat(read(DOOR)).isEqualTo(GRANTED);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void besideWritesInFlightEveryOtherKeyStaysAHitForAMinute(boolean killed) {
-    // So many that each server has one.
-    List<Key> stuck = IntStream.range(0, 48).mapToObj(i -> Key.of("stuck-" + i)).toList();
-    List<Key> others = IntStream.range(0, 50).mapToObj(i -> Key.of("other-" + i)).toList();
-    others.forEach(key -> write(key, GRANTED));
+  void hitsLastForTheTermThenEveryReadFailsWithItsCauseUntilTheyAreBack(boolean killed) {
     pauseControllers();
-    stuck.forEach(key -> client.write(key, REVOKED, Condition.always(), client.writeTimeout()));
-    world.runFor(ofMillis(50));
     if (killed) {
       cluster.controllers.forEach(cluster::kill);
     }
     world.runFor(ofSeconds(1));
+    long hits = cluster.total(Count.HITS);
+    assertThat(read(DOOR)).isEqualTo(GRANTED);
+    assertThat(cluster.total(Count.HITS)).isEqualTo(hits + 1);
 
-    for (int second = 0; second < 60; second++) {
-      stuck.forEach(client::getAsync);
-      others.forEach(key -> client.write(key, REVOKED, Condition.always(), client.writeTimeout()));
-      world.runFor(ofSeconds(1));
-      long hits = cluster.total(Count.HITS);
-      assertThat(others).map(this::read).containsOnly(GRANTED);
-      assertThat(cluster.total(Count.HITS) - hits).as("second %d", second).isEqualTo(others.size());
-    }
-    assertThatThrownBy(() -> read(stuck.getFirst())).hasMessageContaining(Gate.UNRECORDED);
+    world.runFor(ofSeconds(2));
+    assertThatThrownBy(() -> read(DOOR)).hasMessageContaining(Gate.UNRECORDED);
+    assertThatThrownBy(() -> read(Key.of("cold"))).hasMessageContaining(Gate.UNRECORDED);
+
+    cluster.startWhatIsDown();
+    cluster.controllers.forEach(name -> cluster.process(name).resume());
+    world.runFor(ofSeconds(5));
+    assertThat(read(DOOR)).isEqualTo(GRANTED);
   }
 
   @Test
@@ -157,16 +123,16 @@ class DatabaseOutageTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 130, 260, 390})
-  void andWithinHalfASecondWheneverThatIsAndItTakesWritesOnceTheyAreBack(int idleMillis) {
+  void writesAreRefusedWithinHalfASecondOfTheirSilenceAndTakenOnceTheyAreBack(int idleMillis) {
     world.runFor(ofMillis(idleMillis));
     pauseControllers();
     world.runFor(ofMillis(400));
 
     assertThat(write(DOOR, REVOKED)).isInstanceOf(WriteOutcome.Refused.class);
-    assertThat(read(DOOR)).isEqualTo(GRANTED);
 
     cluster.controllers.forEach(name -> cluster.process(name).resume());
     world.runFor(ofSeconds(5));
+    assertThat(read(DOOR)).isEqualTo(GRANTED);
     assertThat(write(DOOR, REVOKED)).isInstanceOf(WriteOutcome.Committed.class);
   }
 

@@ -23,7 +23,7 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
   /** The slot whose count leaps to a token whenever the controllers admit an instance (H2). */
   private static final int ADMISSIONS = 0;
 
-  /** That count also rises if the record of H6 is withdrawn, at most once for each admission. */
+  /** A leader of release 0.4.1 may raise that count once more after each admission. */
   private static final int WITHDRAWALS = 1;
 
   public CommitMark {

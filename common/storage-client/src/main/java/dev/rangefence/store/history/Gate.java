@@ -1,6 +1,5 @@
 package dev.rangefence.store.history;
 
-import dev.rangefence.store.HolderId;
 import dev.rangefence.store.StoreUnavailable;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +14,7 @@ import java.util.function.Supplier;
 public final class Gate {
   /** Why a call fails, or a write is refused, for want of the controllers' record (H8). */
   public static final String UNRECORDED =
-      "no controller answers, and on PostgreSQL a write counts only once they have recorded it";
+      "no controller answers, and on PostgreSQL nothing is served without them";
 
   /** One failed look may be a connection that is about to be replaced. */
   private static final int FAILED_LOOKS_IN_AN_OUTAGE = 3;
@@ -37,7 +36,6 @@ public final class Gate {
 
   private volatile Recorder recorder = (_, _) -> CompletableFuture.completedFuture(true);
   private volatile BooleanSupplier awaited = () -> true;
-  private volatile HolderId holder = HolderId.NOBODY;
   private volatile Supplier<Optional<String>> stall = Optional::empty;
   private boolean onTrial;
   private int failedLooks;
@@ -96,6 +94,16 @@ public final class Gate {
     return open;
   }
 
+  /** Whether the database is known to lack commits, or to be unfit. */
+  public synchronized boolean isRefused() {
+    return ruling instanceof Ruling.Closed shut && shut.refused();
+  }
+
+  /** Whether the controllers have admitted {@code instance}, as far as this process knows. */
+  public synchronized boolean isAdmitted(long instance) {
+    return !onTrial && isOpenTo(instance);
+  }
+
   /** Whether an answer from {@code instance} that rests on these commits may be shown (H5). */
   public synchronized boolean mayShow(long instance, CommitMark restsOn) {
     return isOpenTo(instance) && mark.covers(restsOn);
@@ -104,10 +112,8 @@ public final class Gate {
   /**
    * @param awaited whether the controllers would now admit no other instance without closing this
    *     gate first. It is called on any thread.
-   * @param holder the name of the lease under which the ruling came
    */
-  public void trustRulingWhile(BooleanSupplier awaited, HolderId holder) {
-    this.holder = holder;
+  public void trustRulingWhile(BooleanSupplier awaited) {
     this.awaited = awaited;
   }
 
@@ -121,24 +127,24 @@ public final class Gate {
     return !(recorder.isAnswering() && isRulingCurrent()) && ruling() instanceof Ruling.Open;
   }
 
-  /** An answer that rests on these commits leaves only if this yields true (H8). */
+  /**
+   * An answer that rests on these commits leaves only if this yields true (H8). None does outside
+   * the controllers' term, since the cluster may have gone on with another copy (H7).
+   */
   public CompletableFuture<Boolean> whenRecorded(long instance, CommitMark restsOn) {
-    return recorder.whenRecorded(instance, restsOn);
+    return isRulingCurrent()
+        ? recorder.whenRecorded(instance, restsOn)
+        : CompletableFuture.completedFuture(false);
   }
 
-  /** The controllers do not overlook this process while a guard names this holder (H6). */
-  public HolderId holder() {
-    return holder;
-  }
-
-  /** If it is not, the instance may be a former primary, and has to show that it is none (H7). */
+  /** If it is not, the instance may be a former primary, so its answers do not count (H7). */
   public boolean isRulingCurrent() {
     return awaited.getAsBoolean();
   }
 
   /** Keeps count of the looks that have failed, for {@link #problem}. */
   public synchronized void note(Sighting sighting) {
-    if (sighting instanceof Sighting.Unreachable(String why)) {
+    if (sighting instanceof Sighting.Unreachable(String why, _)) {
       failedLooks = Math.min(failedLooks + 1, FAILED_LOOKS_IN_AN_OUTAGE);
       lastFailure = why;
     } else {
@@ -153,8 +159,7 @@ public final class Gate {
 
   /** Says so if the gate is closed, the latest looks have failed, or no commit gets through. */
   public synchronized Optional<String> problem() {
-    if (failedLooks == FAILED_LOOKS_IN_AN_OUTAGE
-        && !(ruling instanceof Ruling.Closed shut && shut.refused())) {
+    if (failedLooks == FAILED_LOOKS_IN_AN_OUTAGE && !isRefused()) {
       return Optional.of("the database does not answer: " + lastFailure);
     }
     return ruling instanceof Ruling.Closed closed ? Optional.of(closed.reason()) : stall.get();

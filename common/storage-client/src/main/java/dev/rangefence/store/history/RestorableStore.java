@@ -1,10 +1,8 @@
 package dev.rangefence.store.history;
 
 import dev.rangefence.core.Token;
-import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,7 +21,10 @@ public interface RestorableStore extends Store {
   /** The one gate of this process. For any thread. */
   Gate gate();
 
-  /** Reads what the database is, at some moment after this call. */
+  /**
+   * Reads what the database is, at some moment after this call. A primary that awaits its adoption
+   * counts as unreachable (H6).
+   */
   CompletableFuture<Sighting> look();
 
   /**
@@ -40,11 +41,12 @@ public interface RestorableStore extends Store {
 
   /**
    * Whether {@code instance} had the commits of {@code mark} when it left that mark's admission, or
-   * they were given up (H10). It fails like {@link #wasAwaited}.
+   * they were given up (H10). It fails with {@link dev.rangefence.store.StoreUnavailable} if the
+   * instance does not answer.
    */
   CompletableFuture<Boolean> accountsFor(long instance, CommitMark mark);
 
-  /** Has {@code instance} account for {@code mark}. It fails like {@link #wasAwaited}. */
+  /** Has {@code instance} account for {@code mark}. It fails like {@link #accountsFor}. */
   CompletableFuture<?> giveUp(long instance, CommitMark mark);
 
   /**
@@ -64,22 +66,17 @@ public interface RestorableStore extends Store {
   }
 
   /**
-   * Whether {@code instance} was a standby that every commit waited for (H6). It fails with {@link
-   * dev.rangefence.store.StoreUnavailable} if the instance does not answer.
+   * Notes on the primary {@code host} that it may be used (H6), and yields it as {@link #compare}
+   * does. Later looks turn there, unless it lacks {@code wanted} while another is in use. It is
+   * unfit if the store's address has no such host.
    */
-  CompletableFuture<Boolean> wasAwaited(long instance);
+  CompletableFuture<Sighting> adopt(String host, CommitMark wanted);
 
   /**
-   * The holders that have told {@code instance}, or its original, that they have stopped (H6). It
-   * fails like {@link #wasAwaited}.
+   * Finds out whether the admitted instance takes commits, for the gate's {@link Gate#problem}. It
+   * also notes there under which name it is used, and whether it has had a standby (H6, H9).
    */
-  CompletableFuture<List<HolderId>> departed(long instance);
-
-  /**
-   * Has the admitted instance record it if a standby follows that commits do not wait for (H6). If
-   * it takes no commit for want of a standby, later looks may turn to one that was promoted.
-   */
-  void reviewStandbys(long instance);
+  void review(long instance);
 
   /**
    * Starts life number {@code life} on the tables of {@code instance}, and voids every guard, with

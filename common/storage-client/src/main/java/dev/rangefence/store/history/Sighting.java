@@ -32,8 +32,16 @@ public sealed interface Sighting {
         : this;
   }
 
-  /** No primary answered, which says nothing of the data. */
-  record Unreachable(String why) implements Sighting {}
+  /**
+   * No primary answered that may be used, which says nothing of the data.
+   *
+   * @param unadopted whether one answered that awaits its adoption (H6)
+   */
+  record Unreachable(String why, boolean unadopted) implements Sighting {
+    public Unreachable(String why) {
+      this(why, false);
+    }
+  }
 
   /** The tables are missing, incomplete or another cluster's. */
   record Unfit(String why) implements Sighting {}

@@ -208,7 +208,7 @@ public final class AdminClient implements AutoCloseable {
     return order(new AdminMessage.Dispute());
   }
 
-  /** Finds out whether the database lacks acknowledged commits (H3, H6), and changes nothing. */
+  /** Finds out whether the database lacks acknowledged commits (H3), and changes nothing. */
   public CompletableFuture<Optional<AdminMessage.Loss>> loss() {
     return ask(AdminMessage.AcceptLoss.QUESTION, AdminMessage.class)
         .thenApply(reply -> {
@@ -217,6 +217,11 @@ public final class AdminClient implements AutoCloseable {
           }
           return reply instanceof AdminMessage.Loss loss ? Optional.of(loss) : Optional.empty();
         });
+  }
+
+  /** Completes once the cluster uses the PostgreSQL primary at {@code host}. Safe to repeat. */
+  public CompletableFuture<Void> adopt(String host) {
+    return order(new AdminMessage.Adopt(host));
   }
 
   /** Gives up what {@link #loss} found. It is refused if the database or its loss has changed. */

@@ -115,10 +115,11 @@ public sealed interface AdminMessage {
     public static final AcceptLoss QUESTION = new AcceptLoss(0);
   }
 
-  /**
-   * The database is refused, since it lacks at least so many acknowledged commits (H3). With 0,
-   * absent cache servers may still be using a former one (H6).
-   */
+  /** Lets the cluster use the primary at this host of the store's address (H6). */
+  @Tag(90)
+  record Adopt(String host) implements AdminMessage {}
+
+  /** The database is refused, since it lacks at least so many acknowledged commits (H3). */
   @Tag(60)
   record Loss(long instance, long commits) implements AdminMessage {
     /** Odd, so that no two counts give one database the same name. */

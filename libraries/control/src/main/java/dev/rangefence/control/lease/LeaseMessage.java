@@ -114,10 +114,7 @@ public sealed interface LeaseMessage {
   @Tag(20)
   record Acknowledged(long round, CommitMark mark) implements LeaseMessage {}
 
-  /**
-   * Follows an {@link Acknowledged} that is final. Its mark covers all that was acknowledged under
-   * these leases, which the same process held (H6).
-   */
+  /** Only release 0.4.1 sends it, and the leader ignores it. */
   @Tag(21)
   record Outlived(@AtMost(Outlived.MAX_LEASES) List<CacheServer> leases) implements LeaseMessage {
     public static final int MAX_LEASES = 64;

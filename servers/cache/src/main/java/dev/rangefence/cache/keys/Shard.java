@@ -95,7 +95,7 @@ final class Shard {
     partition = entries.partition(number);
 
     recentWrites = new RecentWrites(loop.clock());
-    silence = new StorageSilence(loop, ownership, windows);
+    silence = new StorageSilence(loop, ownership, windows, store);
     keySetLoader =
         new KeySetLoader(
             loop,

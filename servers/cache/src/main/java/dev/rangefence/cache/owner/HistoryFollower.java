@@ -2,21 +2,16 @@ package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Acknowledged;
-import dev.rangefence.control.lease.LeaseMessage.Outlived;
 import dev.rangefence.control.lease.LeaseMessage.Ruled;
 import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +34,6 @@ final class HistoryFollower {
   private final LeaseKeeper keeper;
   private final MarkRecorder recorder;
   private final Testimony testimony;
-  private final SequencedSet<CacheServer> leasesHeld = new LinkedHashSet<>();
   private final Runnable endTenures;
   private Timer ticker = Timer.NONE;
   private Ruled ruled =
@@ -102,16 +96,6 @@ final class HistoryFollower {
     }
     ruledUnder = keeper.lease();
     report();
-    CacheServer self = keeper.self();
-    if (self != null) {
-      leasesHeld.add(self);
-    }
-    if (leasesHeld.size() > Outlived.MAX_LEASES) {
-      leasesHeld.removeFirst();
-    }
-    if (next.ruling() instanceof Ruling.Closed && leasesHeld.size() > 1) {
-      keeper.send(new Outlived(List.copyOf(leasesHeld)));
-    }
   }
 
   void onRecorded(LeaseMessage.Recorded answer) {
@@ -153,7 +137,8 @@ final class HistoryFollower {
     looking = false;
     compareWithRuling(sighting);
     String found = sighting.objection(mark);
-    if (!closed && !(sighting instanceof Sighting.Unreachable)) {
+    if (!closed
+        && !(sighting instanceof Sighting.Unreachable(_, boolean unadopted) && !unadopted)) {
       boolean changed = found != null || objection != null;
       objection = found;
       if (changed) {
@@ -197,7 +182,7 @@ final class HistoryFollower {
     switch (ruling) {
       case Ruling.Open open -> {
         serveOnly(open.mark().life(), "the database was restored or has failed over");
-        store.gate().trustRulingWhile(this::isAwaited, keeper.holder());
+        store.gate().trustRulingWhile(this::isAwaited);
         store.gate().recordWith(recorder);
         store.gate().follow(open);
       }

@@ -2,15 +2,11 @@ package dev.rangefence.controller.leader;
 
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.lease.LeaseMessage.Acknowledged;
-import dev.rangefence.control.lease.LeaseMessage.Outlived;
 import dev.rangefence.control.lease.LeaseMessage.Recorded;
 import dev.rangefence.control.lease.LeaseMessage.Ruled;
-import dev.rangefence.controller.leader.Absentees.Absentee;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.core.Token;
-import dev.rangefence.protocol.map.CacheServer;
-import dev.rangefence.store.HolderId;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
@@ -19,8 +15,6 @@ import dev.rangefence.store.history.Sighting.Instance;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * open --another instance--> examining --nothing lacking, same lineage--> open
  *                            examining --nothing lacking, new lineage--> new life --> examining
- *                            examining --new lineage, and nobody can vouch for it--> refused
  * any  --commits lacking---> refused --they are back, or the operator gives them up--> examining
  * </pre>
  *
@@ -47,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  * lease has closed its gate and reported its mark, or its lease has ended. Until then nobody writes
  * to the new instance, whose counts therefore cannot catch up with the mark and hide a loss.
  *
- * <p>The holder of a lease that ended in silence may be cut off with the former database, and go on
- * serving hits on its word. That cannot be after a restart, but it holds up any other copy.
+ * <p>The holder of a lease that ended in silence may be cut off with the former database, but takes
+ * no answer from it (H7). A primary that nobody has adopted is never seen here (H6).
  */
 final class HistoryJudge {
   private static final Logger LOG = System.getLogger(HistoryJudge.class.getName());
@@ -58,8 +51,6 @@ final class HistoryJudge {
           "the database has restarted or changed, and is used again once every cache server has"
               + " reported what it acknowledged, or has lost its lease");
   private static final Duration REVIEW_PAUSE = Duration.ofMillis(500);
-  private static final int MAX_NAMED = 8;
-  private static final int MAX_ENDED = 32;
 
   /** So long without a look, a leader gives way if a cache server sees the database. */
   private static final Duration BLINDNESS = Duration.ofSeconds(3);
@@ -69,7 +60,7 @@ final class HistoryJudge {
    *
    * @param complete whether every lease's holder has closed its gate and reported
    */
-  private record Evidence(CommitMark wanted, boolean complete, List<Absentee> absent) {}
+  private record Evidence(CommitMark wanted, boolean complete) {}
 
   private final LeaderTerm term;
   private final ControllerState state;
@@ -82,10 +73,6 @@ final class HistoryJudge {
   /** Each server's latest mark, until it has been told that this is committed. */
   private final Map<ServerRecord, CommitMark> unrecorded = new LinkedHashMap<>();
 
-  /** The marks with which this leader's latest admissions ended. A restore loses their accounts. */
-  private final Deque<CommitMark> ended = new ArrayDeque<>();
-
-  private final Absentees absentees;
   private CommitMark acknowledged;
   private @Nullable Ruled ruled;
 
@@ -94,6 +81,9 @@ final class HistoryJudge {
 
   /** The instance that the current ruling closed the gates for. */
   private long examined;
+
+  /** What the latest look advised, if it met a primary that awaits its adoption. */
+  private @Nullable String adoptionAdvice;
 
   private long lastSightNanos;
   private long lossAcceptedOn;
@@ -108,10 +98,9 @@ final class HistoryJudge {
     this.leases = leases;
     this.store = store;
     this.acknowledged = state.database().mark();
-    this.absentees = new Absentees(state);
     this.lastSightNanos = term.nanos();
     term.every(RestorableStore.LOOK_PAUSE, this::tick);
-    term.every(REVIEW_PAUSE, this::reviewStandbys);
+    term.every(REVIEW_PAUSE, this::review);
   }
 
   /** Starts a session with the current ruling. */
@@ -135,16 +124,6 @@ final class HistoryJudge {
     }
     if (ruled != null && ruled.round() == report.round()) {
       answered.add(from.id());
-      CacheServer server = state.server(from.id());
-      if (isInDoubt() && server != null) {
-        absentees.onFinalMark(List.of(server));
-      }
-    }
-  }
-
-  void onOutlived(ServerRecord from, Outlived report) {
-    if (isInDoubt() && answered.contains(from.id())) {
-      absentees.onFinalMark(report.leases());
     }
   }
 
@@ -165,8 +144,7 @@ final class HistoryJudge {
   AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
     if (lacking != null
         && (lacking.id() != lossAcceptedOn || request.equals(AdminMessage.AcceptLoss.QUESTION))) {
-      boolean lacks = lacking.inLifeOf(acknowledged).objection(acknowledged) != null;
-      long commits = lacks ? Math.max(1, lacking.mark().commitsBehind(acknowledged)) : 0;
+      long commits = Math.max(1, lacking.mark().commitsBehind(acknowledged));
       AdminMessage.Loss loss = AdminMessage.Loss.of(lacking.id(), commits);
       if (loss.instance() != request.instance()) {
         return loss;
@@ -182,7 +160,9 @@ final class HistoryJudge {
   }
 
   private AdminMessage verdict() {
-    if (lacking != null && lacking.id() == lossAcceptedOn) {
+    if (adoptionAdvice != null) {
+      return new AdminMessage.Refused(adoptionAdvice);
+    } else if (lacking != null && lacking.id() == lossAcceptedOn) {
       return new AdminMessage.NotYet("waiting for the cache servers " + unanswered(), true);
     }
     return switch (ruled == null ? EXAMINING : ruled.ruling()) {
@@ -229,8 +209,7 @@ final class HistoryJudge {
     recordMark();
     if (!judging) {
       judging = true;
-      boolean complete = isClosedToAll();
-      Evidence known = new Evidence(acknowledged, complete, complete ? absentees.all() : List.of());
+      Evidence known = new Evidence(acknowledged, isClosedToAll());
       store
           .look()
           .thenCompose(seen -> store.compare(seen, known.wanted()))
@@ -238,9 +217,9 @@ final class HistoryJudge {
     }
   }
 
-  private void reviewStandbys() {
+  private void review() {
     if (ruled != null && !isInDoubt() && !term.passed(REVIEW_PAUSE, lastSightNanos)) {
-      store.reviewStandbys(state.database().id());
+      store.review(state.database().id());
     }
   }
 
@@ -249,8 +228,13 @@ final class HistoryJudge {
     if (closed) {
       return;
     }
-    if (sighting instanceof Sighting.Unreachable) {
-      if (ruled == null && state.database().id() != Instance.NONE.id()) {
+    adoptionAdvice = null;
+    if (sighting instanceof Sighting.Unreachable(String why, boolean unadopted)) {
+      adoptionAdvice = unadopted ? why : null;
+      if (unadopted && store.gate().isRefused()) {
+        lacking = null;
+        rule(new Ruling.Closed(true, why)); // What was refused is gone, and so is its remedy.
+      } else if (ruled == null && state.database().id() != Instance.NONE.id()) {
         rule(admitted()); // Cache servers may well reach what this controller cannot.
       }
       return;
@@ -280,7 +264,6 @@ final class HistoryJudge {
     if (found.id() == admitted.id()) {
       lacking = null;
       lossAcceptedOn = Instance.NONE.id();
-      absentees.onAdmittedInUse();
       if (ruled == null || ruled.ruling() instanceof Ruling.Closed) {
         rule(admitted());
       }
@@ -293,54 +276,28 @@ final class HistoryJudge {
     } else if (found.lineage() == admitted.lineage()
         && found.mark().life() == known.wanted().life()) {
       lacking = null;
-      judging = true;
-      term.commit(new Command.TakeFloor())
-          .thenCompose(fresh -> store.admit(found.id(), found.mark().life(), new Token(fresh)))
-          .thenAccept(done -> onCommitted(found, done, this::admit));
-    } else if (known.absent().isEmpty() || found.id() == lossAcceptedOn) {
-      beginLife(found);
+      beginAdmission(found);
     } else {
-      judging = true;
-      store
-          .wasAwaited(found.id())
-          .thenCombine(
-              store.departed(found.id()),
-              (awaited, departed) ->
-                  awaited ? List.<String>of() : namesOf(known.absent(), departed))
-          .whenComplete((absent, failure) -> {
-            judging = false;
-            if (failure == null && !closed) {
-              judgeWithout(absent, found);
-            }
-          });
-    }
-  }
-
-  private static List<String> namesOf(List<Absentee> absent, List<HolderId> departed) {
-    return absent.stream()
-        .filter(each -> !departed.contains(each.holder()))
-        .map(each -> each.server().name())
-        .distinct()
-        .sorted()
-        .toList();
-  }
-
-  private void judgeWithout(List<String> absent, Instance found) {
-    if (absent.isEmpty()) {
       beginLife(found);
-      return;
     }
-    lacking = found;
-    examined = found.id();
-    String names = String.join(", ", absent.subList(0, Math.min(MAX_NAMED, absent.size())));
-    rule(
-        new Ruling.Closed(
-            true,
-            "the database was replaced by a copy, and these cache servers are not heard, so they"
-                + " may still be using the former one: "
-                + (absent.size() > MAX_NAMED ? names + " and others" : names)
-                + ". Reconnect them without a restart, or bring back the former database. Or stop"
-                + " that database, and go on with 'rangefence accept-loss'"));
+  }
+
+  /**
+   * An admission that seems to have failed may commit later, and the former instance's id comes
+   * back if a setting is undone. So that id is forgotten first, and needs an admission like any.
+   */
+  private void beginAdmission(Instance found) {
+    judging = true;
+    CompletableFuture<?> forgotten =
+        state.database().id() == Instance.NONE.id()
+            ? CompletableFuture.completedFuture(null)
+            : term.commit(
+                new Command.AdmitDatabase(
+                    new Instance(Instance.NONE.id(), found.lineage(), acknowledged)));
+    forgotten
+        .thenCompose(_ -> term.commit(new Command.TakeFloor()))
+        .thenCompose(fresh -> store.admit(found.id(), found.mark().life(), new Token(fresh)))
+        .thenAccept(done -> onCommitted(found, done, this::admit));
   }
 
   /** The life is numbered by a token, so that no two histories ever share one. */
@@ -350,7 +307,7 @@ final class HistoryJudge {
     term.commit(new Command.TakeFloor())
         .thenCompose(
             floor -> beginUnlessForeign(found, Math.max(floor, lastLife + 1), new Token(floor)))
-        .thenAccept(done -> onCommitted(found, done, this::adoptLife));
+        .thenAccept(done -> onCommitted(found, done, this::takeLife));
   }
 
   /**
@@ -376,7 +333,8 @@ final class HistoryJudge {
     }
     return CompletableFuture.allOf(
         Stream.concat(
-                ended.stream().filter(it -> !found.mark().isPastAdmissionOf(it)),
+                state.endedAdmissions().marks().stream()
+                    .filter(it -> !found.mark().isPastAdmissionOf(it)),
                 Stream.of(acknowledged))
             .map(lost -> store.giveUp(found.id(), lost))
             .toArray(CompletableFuture[]::new));
@@ -387,7 +345,7 @@ final class HistoryJudge {
     lastSightNanos = term.nanos();
     if (done instanceof Instance begun) {
       next.accept(begun);
-    } else if (done instanceof Sighting.Unreachable(String why) && !closed && lacking == null) {
+    } else if (done instanceof Sighting.Unreachable(String why, _) && !closed && lacking == null) {
       examined = on.id();
       rule(
           new Ruling.Closed(
@@ -398,12 +356,9 @@ final class HistoryJudge {
     }
   }
 
-  /**
-   * Takes the new life and lineage, but not yet the instance, which then looks restarted. Its
-   * admission makes it forget that it was an awaited standby, and by then no leader needs to ask.
-   */
-  private void adoptLife(Instance begun) {
-    adopt(
+  /** Takes the new life and lineage, but not yet the instance, which then looks restarted. */
+  private void takeLife(Instance begun) {
+    take(
         new Instance(Instance.NONE.id(), begun.lineage(), begun.mark()),
         () -> {
           // The store chooses its host by the gate's mark, and the old one fits a former primary.
@@ -414,25 +369,16 @@ final class HistoryJudge {
   }
 
   private void admit(Instance instance) {
-    adopt(
-        instance,
-        () -> {
-          absentees.onAdmittedInUse();
-          rule(admitted());
-        });
+    take(instance, () -> rule(admitted()));
   }
 
-  private void adopt(Instance instance, Runnable then) {
+  private void take(Instance instance, Runnable then) {
     judging = true;
     term.commit(new Command.AdmitDatabase(instance))
         .thenRun(() -> {
           judging = false;
           lacking = null;
           lossAcceptedOn = Instance.NONE.id();
-          if (ended.size() == MAX_ENDED) {
-            ended.removeFirst();
-          }
-          ended.add(acknowledged);
           acknowledged = acknowledged.max(instance.mark());
           then.run();
         });

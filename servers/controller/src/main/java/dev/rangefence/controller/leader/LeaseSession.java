@@ -73,11 +73,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           leader.history.onAcknowledged(from, report);
         }
       }
-      case LeaseMessage.Outlived report -> {
-        if (leader.history != null) {
-          leader.history.onOutlived(from, report);
-        }
-      }
+      case LeaseMessage.Outlived _ -> {}
       case LeaseMessage.Closed(boolean on) -> from.closed = on;
       case LeaseMessage.Fronts _ -> leader.frontedPrefix.onConfirmed(from);
       case LeaseMessage.AwaitsAdmission _ -> {

@@ -6,6 +6,7 @@ import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +45,11 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   /** Written only once the cluster fronts tables, which is all that it adds. */
   @Tag(6)
   record Version6(Version5 rest) implements Stored {}
+
+  /** Written only on PostgreSQL, once the cluster's version is 0.5. */
+  @Tag(7)
+  record Version7(Version5 rest, boolean fronts, List<CommitMark> endedAdmissions)
+      implements Stored {}
 
   /** A snapshot's second file, which 0.4.0 neither writes nor reads. */
   sealed interface Annex {}
@@ -107,7 +113,12 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     Stored plain = state.doubts().isEmpty() && state.drainedProcesses().isEmpty() ? rest : whole;
     Stored old = state.closed() ? new Version4(whole) : plain;
     Version5 versioned = new Version5(whole, state.closed(), state.version());
-    Stored current = state.fronts() ? new Version6(versioned) : versioned;
+    Stored ofV04 = state.fronts() ? new Version6(versioned) : versioned;
+    List<CommitMark> ended = state.endedAdmissions().marks();
+    Stored current =
+        ended.isEmpty() || state.version().compareTo(ClusterVersion.V0_5) < 0
+            ? ofV04
+            : new Version7(versioned, state.fronts(), ended);
     Stored stored = state.version() == ClusterVersion.V0_3 ? old : current;
     ServerNotes.Image notes = state.notes().image();
     return folder -> {
@@ -147,12 +158,18 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
           restored(rest, doubts, drained);
       case Version4(Version3 whole) -> restored(new Version5(whole, true, ClusterVersion.V0_3));
       case Version5 stored -> restored(stored);
-      case Version6(Version5 rest) -> {
-        ControllerState fronting = restored(rest);
-        fronting.apply(new Command.ReserveFronted());
-        yield fronting;
-      }
+      case Version6(Version5 rest) -> restored(new Version7(rest, true, List.of()));
+      case Version7 stored -> restored(stored);
     };
+  }
+
+  private static ControllerState restored(Version7 stored) {
+    ControllerState restored = restored(stored.rest());
+    if (stored.fronts()) {
+      restored.apply(new Command.ReserveFronted());
+    }
+    stored.endedAdmissions().forEach(restored.endedAdmissions()::add);
+    return restored;
   }
 
   private static ControllerState restored(Version5 stored) {

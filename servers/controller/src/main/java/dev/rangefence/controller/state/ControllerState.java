@@ -79,6 +79,7 @@ public final class ControllerState {
   private boolean closed;
   private ClusterVersion version = ClusterVersion.V0_3;
   private Instance database;
+  private final EndedAdmissions endedAdmissions = new EndedAdmissions();
   private volatile WitnessState witnessState;
   private boolean fronts;
   private Effects effects = new Effects();
@@ -219,11 +220,6 @@ public final class ControllerState {
     return holder == null ? null : holder.server();
   }
 
-  /** Like {@link #server}, with all that is known of the lease. */
-  public @Nullable LeaseHolder namedHolder(long lease) {
-    return holders.get(lease);
-  }
-
   /** The leases that have not ended, oldest first. */
   public List<LeaseHolder> holders() {
     return holders.values().stream().filter(holder -> !holder.ended()).toList();
@@ -264,6 +260,10 @@ public final class ControllerState {
   /** The database's instance that was last admitted, and the mark of what is acknowledged (H1). */
   public Instance database() {
     return database;
+  }
+
+  public EndedAdmissions endedAdmissions() {
+    return endedAdmissions;
   }
 
   Effects apply(Command command) {
@@ -319,7 +319,10 @@ public final class ControllerState {
       }
       case Command.Doubt(List<Interval> silent) ->
           effects.trusted.addAll(doubts.set(silent, lastToken));
-      case Command.AdmitDatabase(Instance instance) -> admit(instance, instance.mark());
+      case Command.AdmitDatabase(Instance instance) -> {
+        endedAdmissions.add(database.mark());
+        admit(instance, instance.mark());
+      }
       case Command.RaiseMark(CommitMark mark) -> admit(database, mark);
     }
     if (effects.joined.size() + effects.spans.size() + effects.left.size() > 0) {

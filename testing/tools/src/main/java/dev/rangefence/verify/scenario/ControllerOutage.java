@@ -14,42 +14,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All controllers are killed, later paused, and in the full form killed in the middle of a move.
- * Owners go on under storage's word (L10). On PostgreSQL they take no writes meanwhile (H8).
+ * Owners go on under storage's word (L10). On PostgreSQL they serve nothing meanwhile (H7, H8).
  */
 final class ControllerOutage implements Scenario {
   /** By now every term that the controllers granted is over. */
-  private static final Duration TERMS_OVER = Duration.ofSeconds(3);
+  static final Duration TERMS_OVER = Duration.ofSeconds(3);
 
   /** Holds a move open for long enough to kill its leader, and costs no lease. */
   private static final Duration LAG = Duration.ofMillis(600);
-
-  /** The share of reads that were hits, and each cache server's hits a second. */
-  private record Hits(double share, List<Double> rates) {
-    static Hits during(Run run, Duration period) {
-      long startNanos = run.recorder().nanos();
-      List<Long> first = ClusterQueries.each(run, Count.HITS);
-      double share = ClusterQueries.hitShare(run, () -> Waiting.sleep(period));
-      List<Long> last = ClusterQueries.each(run, Count.HITS);
-      double seconds = (run.recorder().nanos() - startNanos) / 1e9;
-      return new Hits(
-          share,
-          IntStream.range(0, first.size())
-              .mapToObj(i -> (last.get(i) - first.get(i)) / seconds)
-              .toList());
-    }
-
-    double lowestRatioTo(Hits other) {
-      return IntStream.range(0, rates.size())
-          .mapToDouble(i -> rates.get(i) / Math.max(1, other.rates.get(i)))
-          .min()
-          .orElseThrow();
-    }
-  }
 
   @Override
   public String name() {
@@ -62,10 +38,7 @@ final class ControllerOutage implements Scenario {
     run.admin().setSharder(false).join();
     for (NodeFault fault : List.of(NodeFault.KILL, NodeFault.PAUSE)) {
       run.await("no range is moving", () -> run.admin().status().join().unsettledRanges() == 0);
-      endure(run, fault, outage, false);
-    }
-    if (!run.hasStorageNodes()) {
-      endure(run, NodeFault.KILL, outage, true);
+      endure(run, fault, outage);
     }
     if (!run.settings().isShort()) {
       interruptMove(run, owner -> Rule.delay(owner, "controller", LAG), "after the release");
@@ -77,7 +50,7 @@ final class ControllerOutage implements Scenario {
 
   /**
    * The range must fall back to its old owner (M6), under the guard of the target (M7). On
-   * PostgreSQL that would take a commit, so it is read from storage.
+   * PostgreSQL it waits for the controllers.
    */
   private static void interruptMove(Run run, Function<String, Rule> lag, String when) {
     run.await("no range is moving", () -> run.admin().status().join().unsettledRanges() == 0);
@@ -127,55 +100,32 @@ final class ControllerOutage implements Scenario {
     }
   }
 
-  /**
-   * @param atRest whether no write is in flight as the outage begins
-   */
-  private static void endure(Run run, NodeFault fault, Duration outage, boolean atRest) {
+  private static void endure(Run run, NodeFault fault, Duration outage) {
     OutageOnDatabase onDatabase =
         run.hasStorageNodes() ? null : new OutageOnDatabase(run, List.of());
-    Hits before = Hits.during(run, Duration.ofSeconds(2));
+    double before = ClusterQueries.hitShare(run, () -> Waiting.sleep(Duration.ofSeconds(2)));
     long startNanos = run.recorder().nanos();
-    Runnable strike = () -> run.cluster().nodes(Role.CONTROLLER).forEach(n -> fault.strike(run, n));
-    if (atRest) {
-      run.load()
-          .rest(() -> {
-            Waiting.sleep(OutageOnDatabase.NOTICED);
-            strike.run();
-            Waiting.sleep(OutageOnDatabase.NOTICED);
-          });
-    } else {
-      strike.run();
-    }
+    run.cluster().nodes(Role.CONTROLLER).forEach(node -> fault.strike(run, node));
     if (onDatabase != null) {
       onDatabase.onStruck();
     }
     Waiting.sleep(TERMS_OVER);
     long grants = ClusterQueries.total(run, Count.LEASES_GRANTED);
-    Hits hits = Hits.during(run, outage.minus(TERMS_OVER));
+    double hits = ClusterQueries.hitShare(run, () -> Waiting.sleep(outage.minus(TERMS_OVER)));
     grants = ClusterQueries.total(run, Count.LEASES_GRANTED) - grants;
     bringBack(run, onDatabase, fault == NodeFault.KILL ? LocalNode::start : LocalNode::resume);
 
-    String what =
-        "all controllers "
-            + (fault == NodeFault.KILL ? "killed" : "paused")
-            + (atRest ? " with no write in flight: " : ": ");
-    if (onDatabase == null) {
-      expectNoFailure(run, what + "no read or write fails", since(run, startNanos));
-    } else {
+    String what = "all controllers " + (fault == NodeFault.KILL ? "killed: " : "paused: ");
+    if (onDatabase != null) {
       onDatabase.expect(what);
+      return;
     }
-    if (atRest) {
-      expectNoFailure(run, what + "no read fails", since(run, startNanos).reads());
-    }
-    // A key whose write waits for its record is no hit, and each retry counts as another miss.
-    // A sound server loses a third of its hits with the writes, and more with such keys.
-    boolean allKeysHit = onDatabase == null || atRest;
-    double slowest = hits.lowestRatioTo(before);
+    expectNoFailure(run, what + "no read or write fails", since(run, startNanos));
     run.expect(
         what + "hits and read leases go on",
-        (allKeysHit ? hits.share() >= 0.9 * before.share() : slowest >= 0.25) && grants > 0,
-        "%.0f%% hits, against %.0f%% before; each server has %.0f%% of its rate or more; %d leases"
-            .formatted(100 * hits.share(), 100 * before.share(), 100 * slowest, grants));
+        hits >= 0.9 * before && grants > 0,
+        "%.0f%% hits, against %.0f%% before; %d leases"
+            .formatted(100 * hits, 100 * before, grants));
   }
 
   private static void bringBack(

@@ -12,22 +12,20 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What is promised on PostgreSQL during one outage of the controllers (H8). No write commits, and
- * those that come after its first moment are refused. A key whose write was in flight cannot be
- * read, so this reads keys of its own, which nobody writes meanwhile.
+ * What is promised on PostgreSQL during one outage of the controllers (H7, H8). No write commits,
+ * and those that come after its first moment are refused. No read is answered once the terms are
+ * over.
  */
 final class OutageOnDatabase {
   /** By now each cache server has noticed the silence. */
-  static final Duration NOTICED = Duration.ofSeconds(1);
+  private static final Duration NOTICED = Duration.ofSeconds(1);
 
   private static final Duration BRIEF = Duration.ofSeconds(2);
   private static final int WRITTEN_KEYS = 64;
   private static final int COLD_KEYS = 4096;
 
   private final Run run;
-  private final List<Key> quiet;
   private final List<Timer> reads;
-  private final long startNanos;
   private final List<Key> brief;
   private Timer writes = Timer.NONE;
   private long struckNanos;
@@ -41,9 +39,7 @@ final class OutageOnDatabase {
     written.forEach(key -> QuietKeys.write(run, key));
     Load load = run.load();
     this.run = run;
-    this.quiet = Stream.concat(written.stream(), cold.stream()).toList();
     this.brief = run.newKeys("brief").limit(COLD_KEYS).toList();
-    this.startNanos = run.recorder().nanos();
     this.reads =
         List.of(
             load.stream(200, written, (sender, key) -> load.read(sender, List.of(key))),
@@ -77,15 +73,16 @@ final class OutageOnDatabase {
 
   void expect(String what) {
     reads.forEach(run.load()::cancel);
-    RecentOperations own = RecentOperations.since(run.recorder(), startNanos).of(quiet);
+    RecentOperations late =
+        RecentOperations.since(run.recorder(), struckNanos + ControllerOutage.TERMS_OVER.toNanos())
+            .reads()
+            .where(read -> read.startNanos() < backNanos);
+    RecentOperations ended = late.where(read -> read.endNanos() < backNanos);
+    long answered = ended.operations().size() - ended.failures();
     run.expect(
-        what + "no read of a key that is not being written fails",
-        own.failures() == 0 && !own.operations().isEmpty(),
-        own.failures()
-            + " of "
-            + own.operations().size()
-            + " failed"
-            + (own.failures() == 0 ? "" : ": " + run.load().readFailures()));
+        what + "no read is answered once the terms are over",
+        answered == 0 && !late.operations().isEmpty(),
+        answered + " of " + late.operations().size() + " were");
 
     RecentOperations during =
         RecentOperations.since(run.recorder(), struckNanos)

@@ -3,6 +3,8 @@ package dev.rangefence.cache.keys.flow;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,13 +62,15 @@ public final class StorageSilence {
   private final Loop loop;
   private final Ownership ownership;
   private final ReadWindows windows;
+  private final Store store;
   private final SequencedSet<Miss> open = new LinkedHashSet<>();
   private long seenAnswerNanos;
   private int quietTicks;
   private long stalledNanos;
   private boolean ticking;
 
-  public StorageSilence(Loop loop, Ownership ownership, ReadWindows windows) {
+  public StorageSilence(Loop loop, Ownership ownership, ReadWindows windows, Store store) {
+    this.store = store;
     this.windows = windows;
     this.loop = loop;
     this.ownership = ownership;
@@ -97,7 +101,8 @@ public final class StorageSilence {
 
   private void watch(Miss miss, Runnable fetch) {
     if ((ownership.isCutOff() || (isStalled() && ticking)) && hasDeputy(miss)) {
-      miss.turnAway.accept(Decline.UNAVAILABLE);
+      miss.turnAway.accept(
+          RestorableStore.awaitsControllers(store) ? Decline.UNRECORDED : Decline.UNAVAILABLE);
     } else {
       open.add(miss);
       fetch.run();
