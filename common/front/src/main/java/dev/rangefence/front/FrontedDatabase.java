@@ -3,11 +3,14 @@ package dev.rangefence.front;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.postgres.Primary;
 import dev.rangefence.store.FrontedStore;
 import dev.rangefence.store.StoreUnavailable;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +27,7 @@ import org.postgresql.util.PSQLState;
 /** A cache server's six connections to the fronted database: lease, relay, and four for reads. */
 public final class FrontedDatabase implements FrontedStore {
   private final DataSource source;
+  private final SolePrimary primary;
   private final Readers readers;
   private final Session leaseSession;
   private final ExecutorService leaseThread =
@@ -46,8 +50,13 @@ public final class FrontedDatabase implements FrontedStore {
   }
 
   FrontedDatabase(String url, boolean tls, StandbyWait standbyWait) {
+    this(url, tls, standbyWait, SystemClock.INSTANCE);
+  }
+
+  FrontedDatabase(String url, boolean tls, StandbyWait standbyWait, Clock clock) {
     this.source = Primary.at(url, tls);
-    this.readers = new Readers(source, standbyWait);
+    this.primary = new SolePrimary(Primary.candidates(url, tls), clock);
+    this.readers = new Readers(source, primary, standbyWait);
     this.leaseSession = new Session(source);
   }
 
@@ -56,10 +65,11 @@ public final class FrontedDatabase implements FrontedStore {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
+            Duration age = primary.renew(leaseSession);
             Schemas.check(leaseSession); // It may have been made anew since the session opened.
             Standing standing = standing(leaseSession, cluster);
             cutOff = null;
-            return standing;
+            return new Standing(standing.generation(), standing.kept(), standing.problems(), age);
           } catch (SQLException e) {
             if (Session.WRONG_SCHEMA.equals(e.getSQLState()) || !Session.isRejection(e)) {
               readers.reconnect();
@@ -146,7 +156,7 @@ public final class FrontedDatabase implements FrontedStore {
   @Override
   public synchronized void relayTo(Owners owners) {
     stopRelay();
-    relay = new Relay(source, owners);
+    relay = new Relay(source, primary, owners);
   }
 
   private synchronized void stopRelay() {

@@ -60,10 +60,12 @@ final class Readers implements AutoCloseable {
 
   private final Deque<Read> waiting = new ArrayDeque<>();
   private final AtomicInteger reconnects = new AtomicInteger();
+  private final SolePrimary primary;
   private final StandbyWait standbyWait;
   private final List<Thread> threads;
 
-  Readers(DataSource source, StandbyWait standbyWait) {
+  Readers(DataSource source, SolePrimary primary, StandbyWait standbyWait) {
+    this.primary = primary;
     this.standbyWait = standbyWait;
     Thread.Builder builder = Thread.ofPlatform().name("front-reader-", 1).daemon();
     threads = Stream.generate(() -> builder.start(() -> work(source))).limit(THREADS).toList();
@@ -143,7 +145,9 @@ final class Readers implements AutoCloseable {
           session.close();
         }
         try {
-          deliver(batch, onceReplicated(session, queryBetweenDdl(session, batch)));
+          List<Row> rows = onceReplicated(session, queryBetweenDdl(session, batch));
+          primary.confirm(session); // Afterwards, since a frozen primary answers once it thaws.
+          deliver(batch, rows);
         } catch (SQLException e) {
           StoreUnavailable failure =
               UNREADABLE.contains(String.valueOf(e.getSQLState()))

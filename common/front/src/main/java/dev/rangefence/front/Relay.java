@@ -32,11 +32,13 @@ final class Relay implements AutoCloseable {
       """;
 
   private final Session session;
+  private final SolePrimary primary;
   private final Owners owners;
   private final Thread thread;
   private String lastFailure = "";
 
-  Relay(DataSource source, Owners owners) {
+  Relay(DataSource source, SolePrimary primary, Owners owners) {
+    this.primary = primary;
     this.session = new Session(source);
     this.owners = owners;
     this.thread = Thread.ofPlatform().name("front-relay").daemon().start(this::run);
@@ -61,6 +63,7 @@ final class Relay implements AutoCloseable {
     ClusterId cluster = owners.cluster();
     Seat seat = new Seat(session, owners);
     while (cluster != null && cluster.equals(owners.cluster())) {
+      primary.leaveFormer(session);
       // The database frees the seat of a process that is paused or cut off.
       session.run("set idle_session_timeout = '1500ms'");
       if (Schemas.isOutdated(session)) {
@@ -79,6 +82,7 @@ final class Relay implements AutoCloseable {
     CompletableFuture<Optional<String>> trouble = owners.trouble();
     long tendNanos = System.nanoTime();
     while (cluster.equals(owners.cluster()) && !Thread.currentThread().isInterrupted()) {
+      primary.leaveFormer(session);
       rounds.turn();
       if (trouble.isDone() && System.nanoTime() - tendNanos >= 0) {
         session.run(

@@ -27,6 +27,7 @@ final class Session implements AutoCloseable {
   private final DataSource source;
   private final boolean checksSchemas;
   private @Nullable Connection connection;
+  private @Nullable Identity identity;
 
   /** A session of the fronting role. Each connection first checks the schemas. */
   Session(DataSource source) {
@@ -70,6 +71,16 @@ final class Session implements AutoCloseable {
       throw new SQLException("the query returned no row");
     }
     return row;
+  }
+
+  /** The primary that the connection has reached. */
+  Identity identity() throws SQLException {
+    if (identity == null) {
+      identity =
+          Identity.ofPrimary(connection())
+              .orElseThrow(() -> Canvass.unavailable("the database is a standby"));
+    }
+    return identity;
   }
 
   private Connection connection() throws SQLException {
@@ -117,6 +128,7 @@ final class Session implements AutoCloseable {
   public void close() {
     try (Connection _ = connection) {
       connection = null;
+      identity = null;
     } catch (SQLException alreadyBroken) {
       // Closing it was all that was wanted.
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
-import dev.rangefence.postgres.Primary;
 import dev.rangefence.store.FrontedStore.Owners;
 import java.sql.SQLException;
 import java.util.List;
@@ -44,7 +43,7 @@ final class RelaysTest extends Stage {
 
   private @Nullable String relayBeside(Optional<String> rivalsTrouble) throws InterruptedException {
     Rival rival = new Rival(rivalsTrouble, new CountDownLatch(7));
-    keep(new Relay(Primary.at(url("owner"), false), rival));
+    keep(new FrontedDatabase(url("owner"), false)).relayTo(rival);
     rival.passes().await();
     return admin.status().relay();
   }

@@ -3,7 +3,6 @@ package dev.rangefence.front;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.rangefence.postgres.Primary;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.List;
@@ -69,7 +68,7 @@ final class UpgradeTest extends Stage {
         .hasMessageEndingWith("front setup --role 'owner'");
 
     relay.close();
-    keep(new Relay(Primary.at(url("owner"), false), this));
+    cache.relayTo(this);
     await("rangefence_guard.state() = rangefence_guard.closed()"); // So no writer waits in vain.
     owner.run(REVOKE);
     assertThat(read("acl/1")).contains("none");

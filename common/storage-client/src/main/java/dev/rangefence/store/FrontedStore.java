@@ -22,14 +22,22 @@ public interface FrontedStore extends AutoCloseable {
   /** How long a {@link Standing} holds, from before it was asked for (F7). */
   Duration TERM = Duration.ofSeconds(2);
 
+  /** A tenth less than the term, for the clocks' drift. */
+  Duration USABLE_TERM = TERM.multipliedBy(9).dividedBy(10);
+
   long NO_GENERATION = 0;
 
   /**
    * @param generation {@link #NO_GENERATION}, or a number of at least 2^62 that never comes back
    * @param kept the names of the tables whose values may be kept in it
    * @param problems for each other name, why not
+   * @param age how much of its term had passed when it was asked for, at most (F14)
    */
-  record Standing(long generation, Set<String> kept, Map<String, String> problems) {}
+  record Standing(long generation, Set<String> kept, Map<String, String> problems, Duration age) {
+    public Standing(long generation, Set<String> kept, Map<String, String> problems) {
+      this(generation, kept, problems, Duration.ZERO);
+    }
+  }
 
   /**
    * @param generation the one in which the value may be kept if no drop came since the call, or

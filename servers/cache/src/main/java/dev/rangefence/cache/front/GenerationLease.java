@@ -39,9 +39,6 @@ final class GenerationLease {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final long RENEWAL_NANOS = Duration.ofMillis(400).toNanos();
 
-  /** A tenth less than the term, for the clocks' drift. */
-  private static final Duration USABLE = FrontedStore.TERM.multipliedBy(9).dividedBy(10);
-
   /** A lease that lapsed while it was the cap would stop the hits of other keys too. */
   private static final long LEAST_NANOS = 2 * TICK.toNanos();
 
@@ -80,7 +77,7 @@ final class GenerationLease {
             asking = false;
             failure = error == null ? null : Decline.after(error).cause();
             if (answer != null) {
-              take(answer, term);
+              take(answer, () -> term.nanosLeft() - answer.age().toNanos());
             }
           });
     }
@@ -88,8 +85,8 @@ final class GenerationLease {
 
   /** A suspended machine stops the monotonic clock, so the wall clock must agree too. */
   private static Lease termFromNow(Clock clock) {
-    long endNanos = clock.nanos() + USABLE.toNanos();
-    long endMillis = clock.wallMillis() + USABLE.toMillis();
+    long endNanos = clock.nanos() + FrontedStore.USABLE_TERM.toNanos();
+    long endMillis = clock.wallMillis() + FrontedStore.USABLE_TERM.toMillis();
     return () ->
         Math.min(
             endNanos - clock.nanos(),
