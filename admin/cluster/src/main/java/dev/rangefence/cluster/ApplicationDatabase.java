@@ -59,6 +59,10 @@ public final class ApplicationDatabase implements AutoCloseable {
         .formatted(ports.port(0), ports.port(1), NAME);
   }
 
+  public String primaryUrl() {
+    return "jdbc:postgresql://127.0.0.1:%d/%s?user=rangefence".formatted(server.port(), NAME);
+  }
+
   public ClusterSpec frontedBy(ClusterSpec cluster) {
     return cluster.withSetting(Role.CACHE, "front", url());
   }
@@ -148,13 +152,68 @@ public final class ApplicationDatabase implements AutoCloseable {
 
   /** Crashes the server, and promotes a standby that lacks its last commits. */
   public void failOver() {
-    Path home = folder.resolve("host" + (1 - host()));
-    FileUtils.deleteQuietly(home.resolve("data").toFile());
-    server.backUpTo(home, true);
-    LocalPostgres standby = start(1 - host());
+    LocalPostgres standby = newStandby();
     server.close();
     standby.promote();
     server = standby;
+  }
+
+  /** A primary that has been replaced, and is frozen until {@link #thaw}. */
+  public static final class FormerPrimary implements AutoCloseable {
+    private final LocalPostgres server;
+    private final ProcessHandle postmaster;
+
+    private FormerPrimary(LocalPostgres server) {
+      this.server = server;
+      this.postmaster = ProcessHandle.of(server.pid()).orElseThrow();
+      signal("STOP");
+    }
+
+    private void signal(String name) {
+      Signals.send(name, List.of(postmaster));
+      Signals.send(name, postmaster.children().toList());
+    }
+
+    public void thaw() {
+      signal("CONT");
+    }
+
+    @Override
+    public void close() {
+      thaw();
+      server.close();
+    }
+  }
+
+  /**
+   * Freezes the server, and promotes a standby that lacks its last commits. The application leaves
+   * the former primary for good, while Rangefence's sessions there stay open.
+   */
+  public FormerPrimary failOverFromAFreeze() {
+    LocalPostgres standby = newStandby();
+    server.sql("alter database " + NAME + " set default_transaction_read_only = on");
+    server.sql(
+        """
+        select pg_terminate_backend(pid) from pg_stat_activity
+        where datname = '%s' and not starts_with(application_name, 'rangefence')
+        """
+            .formatted(NAME));
+    FormerPrimary former = new FormerPrimary(server);
+    server = standby;
+    try {
+      standby.promote();
+    } catch (RuntimeException e) {
+      former.close();
+      throw e;
+    }
+    return former;
+  }
+
+  private LocalPostgres newStandby() {
+    Path home = folder.resolve("host" + (1 - host()));
+    FileUtils.deleteQuietly(home.resolve("data").toFile());
+    server.backUpTo(home, true);
+    return start(1 - host());
   }
 
   public void saveLog(Path target) throws IOException {

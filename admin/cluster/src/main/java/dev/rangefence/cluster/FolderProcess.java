@@ -195,20 +195,8 @@ final class FolderProcess {
     return folder.resolve("paused");
   }
 
-  /** The JDK can send only SIGTERM and SIGKILL. */
   private void signal(String name) {
-    handle()
-        .ifPresent(process -> {
-          try {
-            new ProcessBuilder("sh", "-c", "kill -s " + name + " " + process.pid())
-                .redirectError(Redirect.DISCARD)
-                .start()
-                .onExit()
-                .join();
-          } catch (IOException e) {
-            throw new ClusterException("cannot signal " + folder.getFileName(), e);
-          }
-        });
+    Signals.send(name, handle().stream().toList());
   }
 
   /** The last line that the process wrote, which for one that failed to start is the reason. */

@@ -1,6 +1,8 @@
 package dev.rangefence.verify.front;
 
 import dev.rangefence.cluster.ApplicationDatabase;
+import dev.rangefence.cluster.ApplicationDatabase.FormerPrimary;
+import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
@@ -45,12 +47,24 @@ final class Episodes {
     ALL.put("remove", Episodes::removeAndAdd);
     ALL.put("crash", stage -> stage.afterLoss(stage.database::crash));
     ALL.put("promotion", stage -> stage.afterLoss(stage.database::failOver));
+    ALL.put("thawed-primary", Episodes::thawAFormerPrimary);
     ALL.put("new-cluster", Episodes::recreateCluster);
   }
 
-  /** In these the table is locked or not fronted, or the database or the whole cluster is down. */
+  /**
+   * In these the table is locked or not fronted, the whole cluster is down, or there is not one
+   * primary.
+   */
   static final Set<String> READS_MAY_FAIL =
-      Set.of("rewrite", "truncate", "detach", "remove", "crash", "promotion", "new-cluster");
+      Set.of(
+          "rewrite",
+          "truncate",
+          "detach",
+          "remove",
+          "crash",
+          "promotion",
+          "thawed-primary",
+          "new-cluster");
 
   private static final String TAKE_THE_SEAT =
       """
@@ -191,8 +205,31 @@ final class Episodes {
   }
 
   private void afterLoss(Runnable outage) throws IOException {
-    writers.across(outage);
+    writers.beginOutage();
+    outage.run();
+    writers.endOutage();
     updateQuietPairs();
+  }
+
+  /** It thaws before any session there has timed out, and so answers all that it was asked. */
+  private void thawAFormerPrimary() throws IOException, SQLException {
+    readers.checkQuietPairs();
+    writers.beginOutage();
+    try (FormerPrimary former = database.failOverFromAFreeze()) {
+      writers.endOutage();
+      updateQuietPairs();
+      former.thaw();
+      boolean noticed = Waiting.until(Duration.ofSeconds(20), this::allNameTwoPrimaries);
+      readers.checkQuietPairs();
+      if (!noticed) {
+        throw new ClusterException("some cache server's /health does not name both primaries");
+      }
+    }
+  }
+
+  private boolean allNameTwoPrimaries() {
+    return cluster.nodes(Role.CACHE).stream()
+        .allMatch(node -> node.problems().toString().contains("each answer as the primary"));
   }
 
   /** The commit here waits for as long as any can: no server is left to answer it. */

@@ -111,10 +111,13 @@ final class Writers implements AutoCloseable {
     }
   }
 
-  /** Runs a fault that takes the database down and brings one up. */
-  void across(Runnable outage) throws IOException {
+  /** Commits may fail from now on. */
+  void beginOutage() {
     outages.incrementAndGet();
-    outage.run();
+  }
+
+  /** A database is up again. */
+  void endOutage() throws IOException {
     database.psql("insert into lives values (clock_timestamp())");
     pooler.destroyForcibly().onExit().join();
     pooler = startPooler(database);
@@ -124,8 +127,7 @@ final class Writers implements AutoCloseable {
 
   /** Those from before the outage. A later one is not prepared until its closing has ended. */
   private void rollBackOrphans() {
-    try (Connection connection =
-            DriverManager.getConnection(database.url() + "&hostRecheckSeconds=0");
+    try (Connection connection = DriverManager.getConnection(database.primaryUrl());
         Statement find = connection.createStatement();
         ResultSet orphans =
             find.executeQuery("select gid from pg_prepared_xacts, lives where prepared < since")) {
