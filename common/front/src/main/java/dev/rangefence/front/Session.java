@@ -1,5 +1,7 @@
 package dev.rangefence.front;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -75,12 +77,8 @@ final class Session implements AutoCloseable {
 
   /** The primary that the connection has reached. */
   Identity identity() throws SQLException {
-    if (identity == null) {
-      identity =
-          Identity.ofPrimary(connection())
-              .orElseThrow(() -> Canvass.unavailable("the database is a standby"));
-    }
-    return identity;
+    connection();
+    return requireNonNull(identity);
   }
 
   private Connection connection() throws SQLException {
@@ -92,6 +90,8 @@ final class Session implements AutoCloseable {
         // Below the usual deadlock_timeout, so that this session gives way and no migration does.
         run("set lock_timeout = '500ms'; set statement_timeout = '8s'");
         run("set exit_on_error = off"); // Our functions catch errors of their own.
+        identity =
+            Identity.ofPrimary(open).orElseThrow(() -> Canvass.unavailable("it is a standby"));
         if (checksSchemas) {
           Schemas.check(this);
         }
@@ -128,7 +128,6 @@ final class Session implements AutoCloseable {
   public void close() {
     try (Connection _ = connection) {
       connection = null;
-      identity = null;
     } catch (SQLException alreadyBroken) {
       // Closing it was all that was wanted.
     }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * session. One that has passed, and was not there at the last look, began after that look.
  */
 final class SolePrimary {
+  /** Less than the time between two renewals. */
+  private static final Duration FRESH_FOR = Duration.ofMillis(200);
+
   /** A lease counts from the canvass, so an older one would leave too little of it. */
   private static final Duration SHARED_FOR = Duration.ofMillis(600);
 
@@ -63,6 +66,10 @@ final class SolePrimary {
    * @return how long before this call the proof of that may have begun
    */
   Duration renew(Session session) throws SQLException {
+    Seen latest = sole;
+    if (latest != null && holds(latest, session, FRESH_FOR)) {
+      return age(latest);
+    }
     Seen before = lastLook;
     Set<String> known = lastShown;
     Seen now = now(session.identity());

@@ -71,6 +71,7 @@ final class FormerPrimariesTest extends Stage {
     String there = url("rangefence").replace(":" + server.port(), ":" + standby.port());
     Session session = keep(new Session(Primary.at(there, false), false));
     session.run("reset all; " + REVOKE);
+    pass(RENEWAL);
     return session;
   }
 
@@ -86,7 +87,7 @@ final class FormerPrimariesTest extends Stage {
     assertThatThrownBy(this::standing).hasMessageContaining(both);
     assertThatThrownBy(() -> read("acl/2")).hasMessageContaining(both);
 
-    name.close();
+    name.moveTo(0);
     standing();
     assertThat(read("acl/1")).contains("none");
   }
@@ -95,9 +96,10 @@ final class FormerPrimariesTest extends Stage {
   void leasesReadsAndTheRelayFollowANameThatMoves() throws Exception {
     warmUp(name.port());
     relay.close();
-    await("rangefence_front.relay_pid() is null");
+    String seated = "exists (select from pg_locks where classid = 1380339201)";
+    await("not " + seated);
     cache.relayTo(this);
-    await("rangefence_front.relay_pid() is not null");
+    await(seated);
     Session successor = promoteAndRevoke();
     name.moveTo(standby.port());
     assertThatThrownBy(this::standing).hasMessageContaining("another primary");
@@ -148,9 +150,11 @@ final class FormerPrimariesTest extends Stage {
     name.moveTo(standby.port());
     warmUp(server.port(), name.port());
     name.freeze();
+    pass(RENEWAL);
     assertThat(standing().generation()).isNotZero();
     standby.close();
     name.thaw();
+    pass(RENEWAL);
     assertThat(standing().generation()).isNotZero();
   }
 
@@ -181,7 +185,6 @@ final class FormerPrimariesTest extends Stage {
     List<FrontedDatabase> all = serversThatShare(3);
     promoteAndRevoke();
     name.moveTo(standby.port());
-    pass(RENEWAL);
     for (FrontedDatabase each : all.subList(0, 2)) {
       assertThat(each.lease(CLUSTER).join().age()).isEqualTo(RENEWAL);
     }
