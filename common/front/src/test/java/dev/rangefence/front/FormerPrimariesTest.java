@@ -108,7 +108,7 @@ final class FormerPrimariesTest extends Stage {
 
     superuser = successor;
     superuser.run("set statement_timeout = '8s'");
-    await("rangefence_front.state() > 0");
+    await("exists (select from rangefence_front.sealed_opening)");
     assertThat(standing().kept()).containsExactly("acl");
   }
 
