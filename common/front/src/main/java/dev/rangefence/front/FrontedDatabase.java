@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -89,6 +90,10 @@ public final class FrontedDatabase implements FrontedStore {
         return keepingNothing(session, "rangefence_guard", Schemas.OUTDATED);
       } else if (Schemas.losesKeys(session)) {
         return keepingNothing(session, "rangefence_front", Schemas.LOSES_KEYS);
+      }
+      Optional<String> skipped = Schemas.skippedGuard(session);
+      if (skipped.isPresent()) {
+        return keepingNothing(session, "rangefence_front", skipped.get());
       }
       return session.query(
           "select * from rangefence_front.lease(?)",

@@ -25,6 +25,19 @@ public final class Schemas {
       "an early build of 0.4.1 made its triggers, so a superuser must run 'rangefence front setup'"
           + " again";
 
+  /**
+   * Supabase's library skips an event trigger for each superuser but its function's owner, though
+   * the catalog shows it as enabled. It spares other roles only if a superuser is that owner.
+   */
+  private static final String SKIPPED =
+      """
+      select pg_catalog.format('supautils hides the DDL of the superuser %s from the event triggers', r.oid::regrole)
+      from pg_event_trigger join pg_proc p on p.oid = evtfoid join pg_roles r on rolsuper and r.oid <> proowner
+      where evtname = 'rangefence_after_ddl' and (current_setting('supautils.reserved_roles', true) is not null
+        or current_setting('supautils.privileged_role', true) is not null)
+      order by r.oid limit 1
+      """;
+
   private static final String FORMAT = script("format");
 
   private Schemas() {}
@@ -80,6 +93,11 @@ public final class Schemas {
   /** Whether the routines are those of 0.4.1, whose values a JSON parser may round. */
   static boolean spellsBigNumbersAsNumbers(Session session) throws SQLException {
     return session.text("select to_regproc('rangefence_front.value_expression')").isEmpty();
+  }
+
+  /** Why some role's DDL would fire none of our event triggers. */
+  static Optional<String> skippedGuard(Session session) throws SQLException {
+    return session.text(SKIPPED);
   }
 
   private static int format(Session session) throws SQLException {

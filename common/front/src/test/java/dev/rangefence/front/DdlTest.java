@@ -348,6 +348,22 @@ final class DdlTest extends Stage {
         .contains("event_triggers");
   }
 
+  /** The setting stands in for the library, which defines it. */
+  @Test
+  void whileSupautilsSkipsTheEventTriggersForSomeSuperuserNothingIsKept() throws Exception {
+    owner.run("set supautils.reserved_roles = ''");
+    assertThat(FrontedDatabase.standing(owner, CLUSTER).kept()).containsExactly("acl");
+    superuser.run("create role second superuser");
+    try {
+      assertThat(FrontedDatabase.standing(owner, CLUSTER).generation()).isZero();
+      assertThat(FrontedDatabase.standing(owner, CLUSTER).problems().get("acl"))
+          .contains("supautils", "second");
+      assertThat(standing().kept()).as("with no supautils").containsExactly("acl");
+    } finally {
+      superuser.run("drop role second");
+    }
+  }
+
   @Test
   @ExpectedToFail("none of our code runs in that session, and a hit asks the database nothing")
   void ddlWithEventTriggersOffOutwaitsTheLeases() throws Exception {
