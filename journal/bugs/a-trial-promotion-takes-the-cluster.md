@@ -75,3 +75,7 @@ So does one that commits through another synchronous standby for 2 s.
 
 **Left.** A primary that goes down within seconds of the promotion, before or after it, is what a fail-over looks like. So is one whose trial began while no controller led. The writes are then on the promoted host, and the former primary is refused.
 `norIfItGoesDownAsTheTrialBegins` is expected to fail.
+
+## The end of the guesses
+
+All of the above, with its tests, was replaced: a promoted host now waits for [the operator's word](../never-choose-a-primary.md).

@@ -15,4 +15,5 @@ Found by two independent tests on real processes.
 
 **Tests.** `HistoryTest.norIfTheDatabaseHadRestartedBeforeItWasRestored`.
 
-**Left.** If the leader changed or the controllers were recovered since the restart, the second stop remains. `evenIfTheLeaderHasChangedInBetween` is expected to fail.
+**Later.** A change of leader brought the second stop back. We took the new format after all: the marks are part of the controllers' state, and of their snapshots once the cluster's version is 0.5 (`oneAcceptanceCoversTwoAdmissionsThoughTheLeaderHasChangedInBetween`).
+Controllers that were recovered since the restart have no such marks, and rightly ask again.

@@ -61,3 +61,5 @@ A server must stop, or be stopped. We went through who could make it.
 
 The cluster already takes the last way by default, and `accept-loss` is the operator's word that the former database is stopped.
 `PromotionsTest.aServerThatIsCutOffStopsOnceTheClusterGoesOnFromABackup` stays marked.
+
+**Later.** The proofs and the wait are gone. A server now [takes no answer outside the controllers' term](../never-choose-a-primary.md), which also ends the case of a restore elsewhere.
