@@ -380,6 +380,7 @@ class HistoryTest {
     long former = ((Ruling.Open) gate.ruling()).instance();
     assertThat(gate.whenRecorded(former, CommitMark.NONE)).isCompletedWithValue(true);
     cluster.world.wires().hold(owner.name(), "controller-*");
+    cluster.world.wires().hold("controller-*", owner.name());
     database.failOver();
     cluster.runFor(seconds(15));
 
