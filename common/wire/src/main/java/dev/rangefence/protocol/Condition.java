@@ -11,6 +11,11 @@ public sealed interface Condition {
   /** Whether it holds of a key whose version is {@code current}. */
   boolean allows(Version current);
 
+  /** Whether any write of the key makes it false for good. */
+  default boolean namesVersion() {
+    return this instanceof IfStamp || (this instanceof IfVersion it && it.version().isExact());
+  }
+
   @Tag(2)
   record IfPresent() implements Condition {
     @Override

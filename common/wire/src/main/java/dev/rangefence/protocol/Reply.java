@@ -34,6 +34,7 @@ public sealed interface Reply extends CacheMessage
         Reply.Pong,
         Reply.HotKeys,
         Reply.Recall,
+        Reply.RollCall,
         Reply.Page,
         Reply.NewMap,
         CacheStats {
@@ -198,6 +199,10 @@ public sealed interface Reply extends CacheMessage
                 new Pong(
                     in.readLong(), in.readLong(), ServerTime.readField(in), RecallCount.read(in)));
   }
+
+  /** Belongs to no call. A write waits until its client has sent {@link Request.Present} (C14). */
+  @Tag(76)
+  record RollCall(ServerTime time) implements Reply {}
 
   /**
    * Belongs to no call: in place of a call number it has its place among the link's recalls, from 1

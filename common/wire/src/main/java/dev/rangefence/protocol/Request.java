@@ -97,10 +97,19 @@ public sealed interface Request extends CacheMessage {
    *     would not do: it would start afresh when a message that was held on the way arrives.
    * @param lastTry whether the client has no time to send it again, so that it should rather cut a
    *     reader's pause short than be refused (S5)
+   * @param presence the server's time that the client heard last (C14). A client of 0.4 gives none,
+   *     and gets no {@link Reply.RollCall}.
    */
   @Tag(2)
-  record Write(long mapEpoch, Transaction transaction, ServerTime deadline, boolean lastTry)
+  record Write(
+      long mapEpoch,
+      Transaction transaction,
+      ServerTime deadline,
+      boolean lastTry,
+      @Nullable Present presence)
       implements Request {
+    private static final int PRESENCE_FIELD = 9;
+
     /** By hand, for speed and for the optional fields. */
     static final Codec<Write> CODEC =
         Codec.of(
@@ -110,15 +119,25 @@ public sealed interface Request extends CacheMessage {
               OpenEndedCodec.writeFlag(write.lastTry, out);
               write.transaction.writeDigests(out);
               write.transaction.writeAbsences(out);
+              if (write.presence != null) {
+                out.writeByte(PRESENCE_FIELD).writeByte(Long.BYTES).writeLong(write.presence.nanos);
+              }
             },
             in -> {
               long mapEpoch = in.readLong();
               Transaction transaction = Transaction.readFrom(in);
               ServerTime deadline = ServerTime.readField(in);
               boolean lastTry = OpenEndedCodec.readFlag(in);
+              Transaction whole = transaction.withDigests(in).withAbsences(in);
+              boolean present = OpenEndedCodec.enterField(PRESENCE_FIELD, Long.BYTES, in);
               return new Write(
-                  mapEpoch, transaction.withDigests(in).withAbsences(in), deadline, lastTry);
+                  mapEpoch, whole, deadline, lastTry, present ? new Present(in.readLong()) : null);
             });
+
+    /** For a sender that answers no roll call. */
+    public Write(long mapEpoch, Transaction transaction, ServerTime deadline, boolean lastTry) {
+      this(mapEpoch, transaction, deadline, lastTry, null);
+    }
   }
 
   /**
@@ -166,6 +185,13 @@ public sealed interface Request extends CacheMessage {
    */
   @Tag(4)
   record Recalled(long number) implements Request {}
+
+  /**
+   * The client has heard this reading of the server's monotonic clock, so it was alive then (C14).
+   * It answers a {@link Reply.RollCall}, and gets no reply.
+   */
+  @Tag(11)
+  record Present(long nanos) implements Request {}
 
   /**
    * Gets a {@link Reply.Page} of what storage holds in {@code interval}, in the order of {@link

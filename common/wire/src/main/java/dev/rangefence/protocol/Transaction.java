@@ -17,8 +17,10 @@ import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -199,6 +201,23 @@ public record Transaction(
   /** One of the keys that it names, all of which have the same owner. */
   public Key anyKey() {
     return changes.isEmpty() ? keys(keyChecks, prefixChecks, changes).get(0) : changes.get(0).key();
+  }
+
+  /** The keys that it changes without naming a version, where it could undo any write (C14). */
+  public List<Key> unversionedKeys() {
+    Set<Key> versioned = new HashSet<>();
+    for (KeyCheck check : keyChecks) {
+      if (check.condition().namesVersion()) {
+        versioned.add(check.key());
+      }
+    }
+    List<Key> keys = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      if (!versioned.contains(change.key())) {
+        keys.add(change.key());
+      }
+    }
+    return keys;
   }
 
   /** The number of its checks and changes. */

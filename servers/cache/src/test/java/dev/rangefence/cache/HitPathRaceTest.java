@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cache.keys.flow.WriteGate;
+import dev.rangefence.cache.keys.writes.Presence;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Address;
@@ -167,6 +168,7 @@ final class HitPathRaceTest {
                       false),
                   false,
                   new WriteGate.Sender(),
+                  new Presence(loops.list().getFirst(), _ -> {}),
                   reply::complete);
           if (reply.get() instanceof Reply.Committed(Version written, _)) {
             assertThat(holders).noneMatch(holder -> holder.holdsBelow(written));

@@ -19,6 +19,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import java.time.Duration;
 import java.util.List;
@@ -174,7 +175,6 @@ class WriteStoriesTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail("the last write of a client that is killed can be taken up until its deadline")
   void aGrantWithNoConditionOfAClientThatWasJustKilledDoesNotUndoTheRevocation() {
     stalledGrant("app", ofSeconds(60));
     killTheApp();
@@ -183,6 +183,51 @@ class WriteStoriesTest extends WriteStory {
     world.wires().heal();
     world.runFor(ofMillis(500));
     assertThat(world.await(other.getAsync(ACL)).value().toUtf8()).isEqualTo("none");
+  }
+
+  @Test
+  void aClientThatIsPausedInARollCallHoldsUpOtherWritesForHalfASecondInAll() {
+    for (int i = 0; i < 100; i++) {
+      stalledGrant("app", ofSeconds(60));
+    }
+    world.runFor(ofMillis(10));
+    cluster.process("app").pause();
+    revoke(other);
+    world.wires().heal();
+    world.runFor(ofMillis(10));
+
+    CompletableFuture<?> next = other.putAsync(ACL, Bytes.utf8("none"));
+    world.runUntil(next::isDone, ofMillis(600));
+    next.join();
+  }
+
+  @Test
+  void aDistantClientGetsItsTurnsAtAKeyThatNearOnesWriteWithoutABreak() {
+    for (int i = 0; i < 8; i++) {
+      keepBusy("near-" + i, client("near-" + i), ofMillis(10));
+    }
+    world.wires().delay("app", OWNER, ofMillis(150));
+    world.runFor(ofMillis(500));
+
+    for (int i = 0; i < 20; i++) {
+      revoke(app);
+    }
+    assertThat(count(OWNER, Count.REFUSED_WRITES)).isZero();
+  }
+
+  @Test
+  void aClientThatRewritesItsOwnKeyGetsNoRollCall() {
+    revoke(app);
+    int[] rollCalls = {0};
+    world.wires().onNext(Reply.RollCall.class::isInstance, () -> rollCalls[0]++);
+
+    for (int i = 0; i < 20; i++) {
+      revoke(app);
+    }
+    assertThat(rollCalls[0]).isZero();
+    revoke(other);
+    world.runFor(ofMillis(100));
+    assertThat(rollCalls[0]).as("once another client writes it").isOne();
   }
 
   @Test

@@ -384,6 +384,9 @@ public final class Connection implements Receiver<CacheMessage> {
       if (recall.isAwaited()) {
         link.send(new Request.Recalled(recall.number()));
       }
+    } else if (message instanceof Reply.RollCall rollCall) {
+      serverClock.heard(rollCall.time(), clock.nanos());
+      link.send(serverClock.presence());
     } else if (message instanceof Reply.NewMap newMap) {
       awaitedEpoch = NOT_AWAITING;
       listener.onMapUpdate(this, newMap.update());

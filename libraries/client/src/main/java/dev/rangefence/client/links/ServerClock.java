@@ -1,6 +1,8 @@
 package dev.rangefence.client.links;
 
+import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.ServerTime;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,11 @@ public final class ServerClock {
   void heard(ServerTime time, long nowNanos) {
     reading = time;
     heardNanos = nowNanos;
+  }
+
+  /** Shows that this client was alive at the last reading (C14). There must be one. */
+  public Request.Present presence() {
+    return new Request.Present(Objects.requireNonNull(reading).nanos());
   }
 
   /**

@@ -353,7 +353,8 @@ public final class PendingWrite<T> extends Operation<T> {
           mapEpoch,
           transaction,
           Objects.requireNonNull(deadline),
-          deadlineNanos - sentNanos < 2 * ATTEMPT_NANOS);
+          deadlineNanos - sentNanos < 2 * ATTEMPT_NANOS,
+          connection.serverClock().presence());
     }
 
     @Override

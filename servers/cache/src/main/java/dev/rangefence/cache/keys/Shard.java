@@ -26,6 +26,7 @@ import dev.rangefence.cache.keys.reads.Sightings;
 import dev.rangefence.cache.keys.writes.Checks;
 import dev.rangefence.cache.keys.writes.ClaimedWrite;
 import dev.rangefence.cache.keys.writes.Commit;
+import dev.rangefence.cache.keys.writes.Rivals;
 import dev.rangefence.cache.keys.writes.Writes;
 import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.memory.Entries;
@@ -177,6 +178,7 @@ final class Shard {
             store,
             partition,
             claims,
+            new Rivals(loop.clock()),
             leases,
             prefixLeases,
             shared.pauses(),

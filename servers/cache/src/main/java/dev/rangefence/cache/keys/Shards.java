@@ -15,6 +15,7 @@ import dev.rangefence.cache.keys.handover.Arrival;
 import dev.rangefence.cache.keys.handover.Hint;
 import dev.rangefence.cache.keys.listings.ListingMemory;
 import dev.rangefence.cache.keys.reads.KeySet;
+import dev.rangefence.cache.keys.writes.Presence;
 import dev.rangefence.cache.keys.writes.StorableWrites;
 import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.memory.Slices;
@@ -224,7 +225,11 @@ public final class Shards {
 
   /** A write {@code byLoader} goes to storage only while the cluster is closed (I9). */
   public void write(
-      Request.Write write, boolean byLoader, WriteGate.Sender sender, Consumer<Reply> onReply) {
+      Request.Write write,
+      boolean byLoader,
+      WriteGate.Sender sender,
+      Presence client,
+      Consumer<Reply> onReply) {
     shared.counters().add(Count.WRITES);
     Transaction transaction = write.transaction();
     long position = transaction.anyKey().position();
@@ -249,7 +254,7 @@ public final class Shards {
           if (storable == null) {
             counted.accept(refusal(Refusal.DAMAGED));
           } else {
-            shard.writes().accept(storable, byLoader, counted);
+            shard.writes().accept(storable, byLoader, client, counted);
           }
         };
     long rankNanos = sender.rankNanos(bytes, shared.clock().nanos());

@@ -6,6 +6,7 @@ import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Futures;
 import dev.rangefence.cache.keys.flow.LoopDelay;
 import dev.rangefence.cache.keys.flow.WriteGate;
+import dev.rangefence.cache.keys.writes.Presence;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.stats.StatsGatherer;
 import dev.rangefence.core.Address;
@@ -60,6 +61,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private final Queue<ReadCall> awaitingRoom = new ArrayDeque<>();
 
   private final WriteGate.Sender writer = new WriteGate.Sender();
+  private final Presence presence;
   private Request.@Nullable AwaitMap awaitedMap;
   private @Nullable WriteRelay relay;
   private long awaitedMapCall;
@@ -84,6 +86,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     this.pauses = new ClientPauses(shared.pauses(), link.loop());
     this.relayedPauses = new RelayedPauses(shared.ownership(), network, link.loop());
     this.holder = new ReadLeaseHolder(shared.leases(), link, shared.counters());
+    this.presence = new Presence(link.loop(), link::send);
     this.permission = new Permission(link, shared.ownership(), holder, this::endPauses);
   }
 
@@ -133,12 +136,8 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
           new ReadCall(this, call, mixed.read(), new AskedPages(mixed)).start();
       case Request.ReadTogether read -> new TogetherCall(this, call, read).start(read.keys());
       case Request.ReadManyTogether read -> new TogetherCall(this, call, read).start(read.keys());
-      case Request.Write write ->
-          shards.write(
-              write,
-              permission.isLoader(),
-              writer,
-              reply -> link.loop().run(() -> link.send(call, reply)));
+      case Request.Write write -> write(call, write);
+      case Request.Present present -> presence.heard(present);
       case Request.Reserve(int bytes) -> reserve(call, bytes);
       case Request.Relay(Address owner) -> relay(call, owner);
       case Request.Ping _ -> pong(call);
@@ -165,6 +164,18 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Stats _ ->
           stats.gather().thenAcceptAsync(all -> sendStats(call, all), link.loop());
     }
+  }
+
+  private void write(long call, Request.Write write) {
+    if (write.presence() != null) {
+      presence.heard(write.presence());
+    }
+    shards.write(
+        write,
+        permission.isLoader(),
+        writer,
+        presence,
+        reply -> link.loop().run(() -> link.send(call, reply)));
   }
 
   private void endPauses() {
@@ -308,6 +319,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     awaitingRoom.forEach(ReadCall::resume); // Each finds the link closed, and lets its memory go.
     awaitingRoom.clear();
     holder.onClosed();
+    presence.onClosed();
     if (relay != null) {
       relay.close();
     }

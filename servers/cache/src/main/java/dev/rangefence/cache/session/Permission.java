@@ -191,6 +191,7 @@ final class Permission {
       case Request.Stats _ -> link.peer().mayLook();
       case Request.Ping _,
           Request.Recalled _,
+          Request.Present _,
           Request.AwaitMap _,
           Request.Farewell _,
           Request.Resume _,

@@ -37,7 +37,7 @@ final class WriteRelay implements Receiver<CacheMessage> {
   void pass(long call, Request request) {
     switch (request) {
       case Request.Write write -> count(write.transaction());
-      case Request.Reserve _, Request.Ping _ -> {}
+      case Request.Reserve _, Request.Ping _, Request.Present _ -> {}
       default -> {
         client.close();
         return;

@@ -147,6 +147,14 @@ public final class Claims {
       return claimant;
     }
 
+    public boolean isWaiting() {
+      return state == State.WAITING;
+    }
+
+    public boolean holdsOthersUp() {
+      return !watchers.isEmpty();
+    }
+
     /** Takes its place behind all earlier claims. It may be granted inside this call. */
     public void submit() {
       Invariant.check(state == State.NEW, "a claim is submitted once");

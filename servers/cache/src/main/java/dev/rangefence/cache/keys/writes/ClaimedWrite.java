@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>it claims the keys that it changes or checks, and the prefixes that it checks (B2);
+ *   <li>its client shows that it has outlived the writes that it would replace (C14);
  *   <li>its {@link Checks} are decided (C7, B3);
  *   <li>new read leases on its keys are blocked and the existing ones recalled, while hits go on
  *       (R2);
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The claim lasts until the commit has ended, so this server changes nothing that was checked.
  * Nor does any other: storage applies the commit only while this tenure's token is the guard. A
- * write that has to leave before step 5 keeps nothing, and is checked again if it comes back.
+ * write that has to leave before step 6 keeps nothing, and is checked again if it comes back.
  */
 public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   /** What the claimed writes of one shard use. */
@@ -57,6 +58,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
       Store store,
       Partition partition,
       Claims claims,
+      Rivals rivals,
       ReadLeases leases,
       PrefixLeases prefixLeases,
       WritePauses pauses,
@@ -70,6 +72,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   private final Set<Key> changed;
   private final Claims.Claim claim;
   private final Checks checks;
+  private final Attendance attendance;
   private boolean unsent = true;
   private boolean leasesBlocked;
 
@@ -81,6 +84,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     this.tenure = tenure;
     this.changed = keysOf(transaction.changes());
     this.checks = new Checks(parts.checks(), transaction, this);
+    this.attendance = new Attendance(parts.loop(), parts.rivals(), write, tenure);
     this.claim =
         parts
             .claims()
@@ -100,6 +104,9 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     write.waitAt(this::release);
     if (parts.tenancy().mayAnswer(tenure, write.position())) {
       claim.submit();
+      if (claim.isWaiting()) {
+        attendance.callAhead();
+      }
     } else {
       hold();
     }
@@ -120,9 +127,25 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
 
   @Override
   public void granted() {
-    if (mayGoOn()) {
-      checks.start();
+    attendance.takeTurn();
+    awaitClient();
+  }
+
+  private void awaitClient() {
+    if (!mayGoOn()) {
+      return;
+    } else if (attendance.isProven()) {
+      startChecks();
+    } else if (attendance.isHopeless(claim.holdsOthersUp())) {
+      refuse(Decline.UNAVAILABLE);
+    } else {
+      write.noteProgress();
+      attendance.await(this::awaitClient);
     }
+  }
+
+  private void startChecks() {
+    checks.start();
     if (unsent && !checks.isEmpty()) {
       awaitChecks();
     }
@@ -156,6 +179,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   @Override
   public void failed(Key key, Version current) {
     if (mayGoOn()) {
+      attendance.noteTurn(changed);
       long bound = parts.ownership().lastVersion(write.position());
       write.reply(
           new Reply.Conflict(key, current.isAbsent() ? Absence.of(current, bound) : current));
@@ -294,7 +318,8 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
         bytes += change.bytes();
       }
       int count = members.size() + 1;
-      if (count > 1 && (count > most || !parts.store().takesInTurn(count, bytes))) {
+      if (count > 1
+          && (count > most || !parts.store().takesInTurn(count, bytes) || !next.mayFollow())) {
         break;
       }
       Version version = parts.ownership().nextVersion(tenure, write.position());
@@ -303,11 +328,18 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
         break;
       }
       members.add(new Commit.Member(next, new Write(version, changes)));
+      next.attendance.noteTurn(changed);
     }
     while (hidesAPut(members)) {
       members.removeLast();
     }
     return members;
+  }
+
+  /** It replaces the members before it, so its client must have outlived them too (C14). */
+  private boolean mayFollow() {
+    attendance.takeTurn();
+    return attendance.isProven();
   }
 
   /** A full disk takes a delete, though it would have refused a put before it. */

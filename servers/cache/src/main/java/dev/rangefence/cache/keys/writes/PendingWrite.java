@@ -25,6 +25,7 @@ final class PendingWrite {
 
   private final Request.Write request;
   private final boolean byLoader;
+  private final Presence client;
   private final Key anyKey;
   private final Consumer<Reply> onReply;
   private final Clock clock;
@@ -43,6 +44,7 @@ final class PendingWrite {
   PendingWrite(
       Request.Write request,
       boolean byLoader,
+      Presence client,
       Consumer<Reply> onReply,
       Clock clock,
       Timeouts timeouts,
@@ -50,6 +52,7 @@ final class PendingWrite {
       Runnable onStall) {
     this.request = request;
     this.byLoader = byLoader;
+    this.client = client;
     this.anyKey = request.transaction().anyKey();
     this.onReply = onReply;
     this.clock = clock;
@@ -108,6 +111,18 @@ final class PendingWrite {
 
   boolean isByLoader() {
     return byLoader;
+  }
+
+  Presence client() {
+    return client;
+  }
+
+  boolean answersRollCalls() {
+    return request.presence() != null;
+  }
+
+  long arrivedNanos() {
+    return arrivedNanos;
   }
 
   Key anyKey() {

@@ -22,7 +22,8 @@ public final class StorableWrites {
       Transaction plain = write.transaction().withValues(Compression::expand);
       return cluster.isAtLeast(ClusterVersion.V0_4)
           ? write
-          : new Request.Write(write.mapEpoch(), plain, write.deadline(), write.lastTry());
+          : new Request.Write(
+              write.mapEpoch(), plain, write.deadline(), write.lastTry(), write.presence());
     } catch (MalformedException _) {
       return null;
     }

@@ -58,11 +58,13 @@ public final class Writes {
     this.timeouts = new Timeouts(loop);
   }
 
-  public void accept(Request.Write request, boolean byLoader, Consumer<Reply> onReply) {
+  public void accept(
+      Request.Write request, boolean byLoader, Presence client, Consumer<Reply> onReply) {
     route(
         new PendingWrite(
             request,
             byLoader,
+            client,
             onReply,
             loop.clock(),
             timeouts,
