@@ -29,7 +29,6 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A grant stalls on its way to the owner, and its client gives up on it. A revocation is then
@@ -260,7 +259,6 @@ class WriteStoriesTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail("a write gets time for a slow link only after a ping has crossed it")
   void aWriteNeedsOnlyOneRoundTripOfASlowLink() {
     writeOverASlowLink();
     writeOverASlowLink();

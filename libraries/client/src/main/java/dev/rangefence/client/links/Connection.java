@@ -215,11 +215,6 @@ public final class Connection implements Receiver<CacheMessage> {
     return roundTrip.nanos();
   }
 
-  /** Whether a call that left since then has been answered. If not, the link may have healed. */
-  public boolean wasTimedSince(long sinceNanos) {
-    return roundTrip.wasTimedSince(sinceNanos);
-  }
-
   public WriteLine writes() {
     return writes;
   }

@@ -13,12 +13,8 @@ final class RoundTrip {
   private long earlierFastestNanos;
   private long roundBeganNanos;
 
-  /** When the latest call left that has been answered. */
-  private long testedNanos;
-
   RoundTrip(long dialedNanos) {
     roundBeganNanos = dialedNanos;
-    testedNanos = dialedNanos;
   }
 
   /** Opening took a round trip at least, and stands in for the rounds that have not been. */
@@ -36,13 +32,6 @@ final class RoundTrip {
       roundBeganNanos = nowNanos;
     }
     fastestNanos = Math.min(fastestNanos, nowNanos - sentNanos);
-    if (sentNanos - testedNanos > 0) {
-      testedNanos = sentNanos;
-    }
-  }
-
-  boolean wasTimedSince(long sinceNanos) {
-    return testedNanos - sinceNanos >= 0;
   }
 
   long nanos() {

@@ -68,7 +68,7 @@ public final class PendingWrite<T> extends Operation<T> {
 
   /**
    * A slow refusal stretches only the time that a write gets for its size, and so many times at
-   * most. A small write that outlives its killed client must expire as promised.
+   * most. A paused owner must not put off the "unknown" of a small write whose link is lost.
    */
   private static final int MAX_STRETCH = 25;
 
@@ -90,7 +90,6 @@ public final class PendingWrite<T> extends Operation<T> {
   private final Transaction transaction;
   private final Function<BatchOutcome, T> toResult;
   private final long number;
-  private final long beganNanos;
   private final long maxAttemptNanos;
 
   /** Emptied at the end, so that a future that the caller keeps does not keep the values. */
@@ -131,7 +130,6 @@ public final class PendingWrite<T> extends Operation<T> {
     this.transaction = transaction;
     this.toResult = toResult;
     this.number = context.abandoned.nextNumber();
-    this.beganNanos = context.loop.clock().nanos();
     this.attemptNanos = ATTEMPT_NANOS + NANOS_PER_BYTE * weightBytes;
     for (Transaction.PrefixCheck check : transaction.prefixChecks()) {
       attemptNanos += NANOS_PER_LISTED_KEY * check.expected().keys();
@@ -316,9 +314,6 @@ public final class PendingWrite<T> extends Operation<T> {
     /**
      * A write that is out when its time ends has an unknown outcome. So a quarter of what the round
      * trip leaves of it, up to half a second, is kept for storage.
-     *
-     * <p>It gets more time for a slow link only if the link has been slow since the write began. If
-     * it would likely be late without that time, it waits for a ping to show this.
      */
     @Override
     public boolean takeDeadline() {
@@ -329,14 +324,8 @@ public final class PendingWrite<T> extends Operation<T> {
       }
       long leftNanos = deadlineNanos - nowNanos;
       long travelNanos = Math.min(leftNanos, connection.roundTripNanos());
-      boolean timed = connection.wasTimedSince(beganNanos);
-      if (!timed && travelNanos > attemptNanos / 4 * 3 && leftNanos > 2 * travelNanos) {
-        connection.ping();
-        return false;
-      }
       long storageNanos = Math.min((leftNanos - travelNanos) / 4, MAX_STORAGE_NANOS);
-      liveUntilNanos +=
-          Math.min(leftNanos - storageNanos, attemptNanos + (timed ? travelNanos : 0));
+      liveUntilNanos += Math.min(leftNanos - storageNanos, attemptNanos + travelNanos);
       context.closing.noteLiveUntil(liveUntilNanos);
       deadline = connection.serverClock().translate(liveUntilNanos, nowNanos);
       return deadline != null;
