@@ -123,6 +123,9 @@ end:
 #endif
             :: skip
             fi
+       /* Only a commit's last write is ever read, so the one before it needs no proof. */
+       :: holder == DOOMED && state[w] == Waiting -> state[DOOMED] = Ended; note(DOOMED);
+            land(w); holder = NOBODY
        :: holder == w && w != DOOMED -> protected = protected || beganLater[w];   /* a conflict */
 #ifndef BUG_CONFLICT_NOT_NOTED
             note(w);

@@ -17,7 +17,7 @@
       **/ColdKeysTest, **/DatabaseDisastersTest, **/DiskDisastersTest, **/FanOutTest,
       **/FrontedTablesTest, **/FullHeapTest, **/HotKeysTest, **/LateWritesTest, **/LoadsTest, **/OverloadTrialTest,
       **/PlantedBugsTest, **/SimulationTest, **/SnapshotStoriesTest, **/SteadyStateTest,
-      **/WriteStoriesTest
+      **/KilledWritersTest, **/WriteStoriesTest
     </test.long>
   </properties>
 

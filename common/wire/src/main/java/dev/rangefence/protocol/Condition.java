@@ -11,9 +11,12 @@ public sealed interface Condition {
   /** Whether it holds of a key whose version is {@code current}. */
   boolean allows(Version current);
 
-  /** Whether any write of the key makes it false for good. */
+  /**
+   * Whether any revocation makes it false for good. Not so for an absence: a delete that needs a
+   * value ends in a conflict there, and changes nothing.
+   */
   default boolean namesVersion() {
-    return this instanceof IfStamp || (this instanceof IfVersion it && it.version().isExact());
+    return this instanceof IfStamp || (this instanceof IfVersion it && !it.version().isAbsent());
   }
 
   @Tag(2)

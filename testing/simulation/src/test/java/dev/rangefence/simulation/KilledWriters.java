@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seed of rule C14. In each round a new client sends grants with no version, directly or
+ * One seed of rule C14. In each round a new client sends grants of an absent key, directly or
  * through a relay, and is killed while they are on their way. Another client then revokes, and the
  * grants arrive before, beside or after that. The revocation must stand.
  */
@@ -60,9 +60,10 @@ public final class KilledWriters extends WriteStory {
     }
     RangefenceClient doomed = client(name);
     world.await(doomed.putAsync(NEIGHBOUR, GRANT));
+    Condition unchanged = Condition.ifVersion(world.await(doomed.getAsync(KEY)).version());
     world.wires().holdAt(relayed ? "cache-*" : name, owner, Request.Write.class::isInstance);
     for (int i = random.nextInt(3); i >= 0; i--) {
-      grant(doomed);
+      grant(doomed, unchanged);
     }
     world.runFor(ofMillis(5));
     cluster.process(name).pause();
@@ -93,10 +94,11 @@ public final class KilledWriters extends WriteStory {
     return now.found() && now.value().equals(GRANT);
   }
 
-  private void grant(RangefenceClient client) {
-    switch (random.nextInt(3)) {
+  private void grant(RangefenceClient client, Condition unchanged) {
+    switch (random.nextInt(4)) {
       case 0 -> client.putAsync(KEY, GRANT);
       case 1 -> client.write(KEY, GRANT, Condition.ifAbsent());
+      case 2 -> client.write(KEY, GRANT, unchanged);
       default -> client.write(new Batch().put(NEIGHBOUR, GRANT).put(KEY, GRANT));
     }
   }

@@ -28,7 +28,7 @@ class KilledWritersTest {
 
   @Test
   void withFollowersUncheckedOneJoinsTheRevocationsCommit() {
-    assertCaught(new Mutant("cache.keys.writes.ClaimedWrite", "mayFollow", Mutant::returnTrue));
+    assertCaught(new Mutant("cache.keys.writes.Attendance", "mayFollow", Mutant::returnTrue));
   }
 
   @Test

@@ -195,9 +195,9 @@ class WriteStoriesTest extends WriteStory {
     world.wires().heal();
     world.runFor(ofMillis(10));
 
-    CompletableFuture<?> next = other.putAsync(ACL, Bytes.utf8("none"));
+    CompletableFuture<?> next = other.write(ACL, Bytes.utf8("none"), Condition.ifPresent());
     world.runUntil(next::isDone, ofMillis(600));
-    next.join();
+    assertThat(next.join()).isInstanceOf(Committed.class);
   }
 
   @Test
@@ -212,6 +212,19 @@ class WriteStoriesTest extends WriteStory {
       revoke(app);
     }
     assertThat(count(OWNER, Count.REFUSED_WRITES)).isZero();
+  }
+
+  @Test
+  void aPlainWriteDoesNotWaitForAnotherClientsRollCall() {
+    stalledGrant("app", ofSeconds(60));
+    world.runFor(ofMillis(10));
+    cluster.process("app").pause();
+    revoke(other);
+    world.wires().heal();
+    world.runFor(ofMillis(10));
+
+    world.runUntil(other.putAsync(ACL, Bytes.utf8("none"))::isDone, ofMillis(30));
+    assertThat(world.await(other.getAsync(ACL)).value().toUtf8()).isEqualTo("none");
   }
 
   @Test

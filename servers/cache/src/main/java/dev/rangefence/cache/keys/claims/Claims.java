@@ -70,6 +70,9 @@ public final class Claims {
   public interface Claimant {
     /** Called once at most. It may submit and release claims, its own included. */
     void granted();
+
+    /** Another claim has begun to wait for it. It must not submit or release claims. */
+    default void awaited() {}
   }
 
   /** A loop and not a recursion, since each claim in a long line may be released when granted. */
@@ -263,6 +266,7 @@ public final class Claims {
       watched = earlier;
       if (earlier != null) {
         earlier.watchers.add(this);
+        earlier.claimant.awaited();
       }
     }
 

@@ -16,6 +16,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Attendance {
   private static final long LOOK_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long QUICK_LOOK_NANOS = Duration.ofMillis(1).toNanos();
+  private static final CompletableFuture<Boolean> NOT_WAITING =
+      CompletableFuture.completedFuture(true);
 
   private final Loop loop;
   private final Rivals rivals;
@@ -24,6 +27,7 @@ final class Attendance {
   private final Tenure tenure;
   private final List<Key> exposed;
   private long neededNanos;
+  private CompletableFuture<Boolean> news = NOT_WAITING;
 
   Attendance(Loop loop, Rivals rivals, PendingWrite write, Tenure tenure) {
     this.loop = loop;
@@ -47,10 +51,20 @@ final class Attendance {
    */
   void takeTurn() {
     neededNanos = rivals.begunByNanos(exposed, client.id(), tenure);
+    if (!isProven()) {
+      client.callAfter(neededNanos);
+    }
   }
 
   boolean isProven() {
     return exposed.isEmpty() || client.livedAfter(neededNanos);
+  }
+
+  /** The same for a write behind others in one commit, which had all arrived by the given time. */
+  boolean mayFollow(boolean allOfItsLink, long arrivedNanos) {
+    return exposed.isEmpty()
+        || ((allOfItsLink || client.livedAfter(arrivedNanos))
+            && client.livedAfter(rivals.begunByNanos(exposed, client.id(), tenure)));
   }
 
   /** A slow client may take its time for as long as it holds nobody up. */
@@ -58,10 +72,16 @@ final class Attendance {
     return client.isGone() || (holdsOthersUp && client.isLate(loop.clock().nanos()));
   }
 
-  /** Makes a roll call, and runs {@code look} once, at its answer or soon. */
-  void await(Runnable look) {
-    CompletableFuture<Void> news = new CompletableFuture<>();
-    Timer timer = loop.schedule(LOOK_NANOS, () -> news.complete(null));
+  /**
+   * Has a roll call made, and runs {@code look} at its answer or sooner. A follower's answer may do
+   * as well, and is looked for often.
+   */
+  void await(boolean holdsOthersUp, Runnable look) {
+    if (!news.isDone()) {
+      return;
+    }
+    news = new CompletableFuture<>();
+    Timer timer = loop.schedule(holdsOthersUp ? QUICK_LOOK_NANOS : LOOK_NANOS, this::lookNow);
     client.await(neededNanos, news);
     Futures.whenDone(
         news,
@@ -70,6 +90,10 @@ final class Attendance {
           timer.cancel();
           look.run();
         });
+  }
+
+  void lookNow() {
+    news.complete(true);
   }
 
   /** The write goes to storage, or its client hears of a conflict, and may act on that. */

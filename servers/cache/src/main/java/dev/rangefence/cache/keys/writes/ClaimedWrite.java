@@ -22,7 +22,6 @@ import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Store;
-import dev.rangefence.store.Write;
 import dev.rangefence.store.history.RestorableStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -37,11 +36,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>it claims the keys that it changes or checks, and the prefixes that it checks (B2);
- *   <li>its client shows that it has outlived the writes that it would replace (C14);
  *   <li>its {@link Checks} are decided (C7, B3);
  *   <li>new read leases on its keys are blocked and the existing ones recalled, while hits go on
  *       (R2);
  *   <li>it lets slow readers go first that have asked for a pause (S5);
+ *   <li>its client shows that it has outlived the writes that it would replace (C14);
  *   <li>a {@link Commit} marks all its keys and takes it to storage (C4, B1).
  * </ol>
  *
@@ -120,6 +119,10 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     return write;
   }
 
+  Attendance attendance() {
+    return attendance;
+  }
+
   /** The reply for a commit with this version. */
   Reply committedAs(Version version) {
     return new Reply.Committed(version, checks.removed());
@@ -127,25 +130,10 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
 
   @Override
   public void granted() {
-    attendance.takeTurn();
-    awaitClient();
-  }
-
-  private void awaitClient() {
-    if (!mayGoOn()) {
-      return;
-    } else if (attendance.isProven()) {
-      startChecks();
-    } else if (attendance.isHopeless(claim.holdsOthersUp())) {
-      refuse(Decline.UNAVAILABLE);
-    } else {
-      write.noteProgress();
-      attendance.await(this::awaitClient);
+    if (mayGoOn()) {
+      attendance.takeTurn();
+      checks.start();
     }
-  }
-
-  private void startChecks() {
-    checks.start();
     if (unsent && !checks.isEmpty()) {
       awaitChecks();
     }
@@ -281,16 +269,35 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
       refuse(Decline.UNRECORDED); // They have fallen silent while it waited (H8).
       return;
     }
+    Lineup lineup = new Lineup(this, parts.store());
+    if (lineup.isEmpty()) {
+      awaitClient();
+      return;
+    }
     parts.partition().announce(changed); // C12: other threads find their entries until the marks.
     try {
-      commit();
+      commit(lineup.members(() -> parts.ownership().nextVersion(tenure, write.position())));
     } finally {
       parts.partition().announce(Set.of());
     }
   }
 
-  private void commit() {
-    List<Commit.Member> members = members();
+  /** Until its own client has answered a roll call, or that of a follower (C14). */
+  private void awaitClient() {
+    if (attendance.isHopeless(claim.holdsOthersUp())) {
+      refuse(Decline.UNAVAILABLE);
+    } else {
+      write.noteProgress();
+      attendance.await(claim.holdsOthersUp(), this::send);
+    }
+  }
+
+  @Override
+  public void awaited() {
+    attendance.lookNow();
+  }
+
+  private void commit(List<Commit.Member> members) {
     if (members.isEmpty()) {
       hold();
       return;
@@ -300,53 +307,11 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
       if (!next.equals(this)) {
         next.claim.join();
       }
+      next.attendance.noteTurn(changed);
       next.leaveUnsent();
       next.write.goToStorage();
     }
     new Commit(parts.commits(), writes, tenure, members).start();
-  }
-
-  /** This write, and the followers of which storage's one answer will be just as true. */
-  private List<Commit.Member> members() {
-    List<Commit.Member> members = new ArrayList<>(1);
-    int most = Integer.MAX_VALUE;
-    long bytes = 0;
-    for (ClaimedWrite next = this; next != null; next = next.follower()) {
-      List<Change> changes = next.write.transaction().changes();
-      most = Math.min(most, next.write.largestCommit());
-      for (Change change : changes) {
-        bytes += change.bytes();
-      }
-      int count = members.size() + 1;
-      if (count > 1
-          && (count > most || !parts.store().takesInTurn(count, bytes) || !next.mayFollow())) {
-        break;
-      }
-      Version version = parts.ownership().nextVersion(tenure, write.position());
-      if (version == null
-          || (count > 1 && !version.token().equals(members.getFirst().sent().version().token()))) {
-        break;
-      }
-      members.add(new Commit.Member(next, new Write(version, changes)));
-      next.attendance.noteTurn(changed);
-    }
-    while (hidesAPut(members)) {
-      members.removeLast();
-    }
-    return members;
-  }
-
-  /** It replaces the members before it, so its client must have outlived them too (C14). */
-  private boolean mayFollow() {
-    attendance.takeTurn();
-    return attendance.isProven();
-  }
-
-  /** A full disk takes a delete, though it would have refused a put before it. */
-  private static boolean hidesAPut(List<Commit.Member> members) {
-    return members.size() > 1
-        && members.getLast().onlyDeletes()
-        && !members.stream().allMatch(Commit.Member::onlyDeletes);
   }
 
   /** Whether an unchecked write of the same keys waits behind this one, with time to spare. */
@@ -355,7 +320,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     return follower != null && follower.write.nanosToSpare() > 0;
   }
 
-  private @Nullable ClaimedWrite follower() {
+  @Nullable ClaimedWrite follower() {
     Claims.Claim next = claim.follower();
     return next != null
             && next.claimant() instanceof ClaimedWrite follower

@@ -49,7 +49,7 @@ public final class Rivals {
     return key.hashCode() & (PLACES - 1);
   }
 
-  private static long later(long one, long other) {
+  static long later(long one, long other) {
     return one - other > 0 ? one : other;
   }
 }
