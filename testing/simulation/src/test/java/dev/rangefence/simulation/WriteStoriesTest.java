@@ -29,6 +29,7 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A grant stalls on its way to the owner, and its client gives up on it. A revocation is then
@@ -277,6 +278,16 @@ class WriteStoriesTest extends WriteStory {
     writeOverASlowLink();
 
     assertThat(writeOverASlowLink(3400)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a roll call that keeps others waiting is given half a second",
+      withExceptions = AssertionError.class)
+  void aPutGetsThroughASlowLinkThoughOthersDeleteItsKeyWithoutABreak() {
+    cluster.process("other").loop().every(ofMillis(100), () -> other.deleteAsync(ACL));
+
+    assertThat(writeOverASlowLink(30_000)).isInstanceOf(Committed.class);
   }
 
   private WriteOutcome writeOverASlowLink() {

@@ -17,6 +17,10 @@ import java.util.concurrent.CompletableFuture;
 final class Attendance {
   private static final long LOOK_NANOS = Duration.ofMillis(50).toNanos();
   private static final long QUICK_LOOK_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** A look takes longer in a long line, and must leave the loop to other work. */
+  private static final long NANOS_PER_WRITE = 5000;
+
   private static final CompletableFuture<Boolean> NOT_WAITING =
       CompletableFuture.completedFuture(true);
 
@@ -76,12 +80,13 @@ final class Attendance {
    * Has a roll call made, and runs {@code look} at its answer or sooner. A follower's answer may do
    * as well, and is looked for often.
    */
-  void await(boolean holdsOthersUp, Runnable look) {
+  void await(boolean holdsOthersUp, int inLine, Runnable look) {
     if (!news.isDone()) {
       return;
     }
     news = new CompletableFuture<>();
-    Timer timer = loop.schedule(holdsOthersUp ? QUICK_LOOK_NANOS : LOOK_NANOS, this::lookNow);
+    long nanos = holdsOthersUp ? QUICK_LOOK_NANOS + inLine * NANOS_PER_WRITE : LOOK_NANOS;
+    Timer timer = loop.schedule(nanos, this::lookNow);
     client.await(neededNanos, news);
     Futures.whenDone(
         news,

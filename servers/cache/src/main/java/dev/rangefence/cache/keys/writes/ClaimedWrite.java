@@ -271,7 +271,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     }
     Lineup lineup = new Lineup(this, parts.store());
     if (lineup.isEmpty()) {
-      awaitClient();
+      awaitClient(lineup.writes());
       return;
     }
     parts.partition().announce(changed); // C12: other threads find their entries until the marks.
@@ -283,12 +283,18 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   }
 
   /** Until its own client has answered a roll call, or that of a follower (C14). */
-  private void awaitClient() {
-    if (attendance.isHopeless(claim.holdsOthersUp())) {
-      refuse(Decline.UNAVAILABLE);
+  private void awaitClient(List<ClaimedWrite> line) {
+    boolean holdsOthersUp = claim.holdsOthersUp();
+    if (attendance.isHopeless(holdsOthersUp)) {
+      // From the back, or each would get the claim in turn, and look at all that are behind it.
+      for (ClaimedWrite next : line.reversed()) {
+        if (next.attendance.isHopeless(holdsOthersUp)) {
+          next.refuse(Decline.UNAVAILABLE);
+        }
+      }
     } else {
       write.noteProgress();
-      attendance.await(claim.holdsOthersUp(), this::send);
+      attendance.await(holdsOthersUp, line.size(), this::send);
     }
   }
 

@@ -53,6 +53,11 @@ final class Lineup {
     }
   }
 
+  /** All that were looked at. */
+  List<ClaimedWrite> writes() {
+    return writes;
+  }
+
   boolean isEmpty() {
     return ends.isEmpty();
   }
