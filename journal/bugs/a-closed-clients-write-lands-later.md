@@ -14,9 +14,10 @@ A command that got a signal did the same.
 The wait ignores interrupts, since an interrupt is often why a client is closed. It ends at the write timeout, or at the last deadline if that is later: a write that is at a silent storage has no bound.
 Such a write is unknown, and holds its keys' claim, so it lands before any later write or never.
 
-**A killed client has no fix.** Its write may still be in the network, ahead of the news of its death. To the owner it then looks exactly like a live client's write that overlaps the revocation, which must be accepted.
+**We wrote here that a killed client has no fix,** for these reasons. Its write may still be in the network, ahead of the news of its death. To the owner it then looks exactly like a live client's write that overlaps the revocation, which must be accepted.
 Only a round trip back to the client before each commit would narrow that, and the client could die just after it. Dropping a link's waiting writes when it closes does not reach a write that is ahead of that close. Having the revocation wait out every write that might be on its way would add 1.5 s to each write, since nobody knows which keys a dead client had sent.
 The deadline bounds it, and a condition on the version makes it harmless.
-`WriteStoriesTest.aGrantWithNoConditionOfAClientThatWasJustKilledDoesNotUndoTheRevocation` shows it, and is expected to fail.
+
+That was wrong. It does not matter that the client dies just after the round trip, if the write already holds its place. [Roll calls](../roll-calls.md) close the bug.
 
 Tests: `WriteStoriesTest` and `RealLoopTest`.

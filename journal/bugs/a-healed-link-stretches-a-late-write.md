@@ -23,3 +23,7 @@ A link that heals between the ping and the write cannot be told from a slow one.
 ## Test
 
 `WriteStoriesTest.soDoesOneThatIsTheFirstCallAfterTheLinkHasHealed`, with three idle times.
+
+## Since 0.5.0
+
+The ping and its cost are gone. [Roll calls](../roll-calls.md) order a killed client's write whatever its deadline, so the 1.5 s is no longer promised. The test stays, and the revocation still stands in it.

@@ -19,4 +19,4 @@ What went wrong on the way:
 - `observedBy` handed out plain futures, so a write that was given up through one was not noted in time. Its futures now derive from the client's.
 
 Costs: 18 bytes on a write. A write on a link that was idle for 3 s waits one round trip for the time. After a broken link, "unknown" comes up to 1.5 s later, and 4 s more for each MB of the write, within its timeout.
-A client that is killed orders nothing further ([one that is closed now does](a-closed-clients-write-lands-later.md)), and an old client or server behaves as before.
+Later fixes cover a client that is [closed](a-closed-clients-write-lands-later.md) or [killed](../roll-calls.md). An old client or server behaves as before.

@@ -45,6 +45,14 @@ Letting an owner raise its own token would end the limit, but storage's highest 
 Reserving a block with every grant keeps that sign, but 64,000 busy ranges use 213 tokens a second, and blocks of 16 would use up all 39 bits in under four years.
 Starting the count again for keys that have not been written does not help either: one hot key needs a higher version for each write, and a token has 24 bits of them. So any fix lets somebody else issue tokens, or widens the version. None was built.
 
+We looked again for 0.5.0, and built none of these either:
+
+| Idea | Why not |
+|---|---|
+| Give the hidden writes of a merged commit (C5) one number | It would pass the test that floods one key. Writes to many keys of a range would use the versions up as before |
+| Reserve a block only for a range that has been busy | A range can first become busy during the outage |
+| The owner installs the next token by itself | Storage already refuses an equal token from another holder (G10), so this looks safe. But storage would have to keep such tokens apart from the highest one that it reports (I4), and every fence would have to learn to pass them. That changes a stored format, the takeover and three models. It is the one to try |
+
 **The third server,** if its answer takes over 300 ms. Waiting longer would keep the range out whenever any server is dead.
 
 **A split move** of which one half was recorded. The other half waits for the controllers.
