@@ -39,3 +39,12 @@ We then compared every string literal before and after, and found no other.
 ## How we know that nothing changed
 
 The simulation gives each seed a digest of the times of all its events. We ran 800 seeds, of all five kinds, before the first of these commits and after the last. All passed, and all 800 digests were equal.
+
+The cost is the same too. We ran `bench catalog --objects 50000 --rate 10000 --warm-up 20s --duration 25s --seed 1` on an idle machine, before and after in turn, with no wrong answer or error:
+
+| | Before | After |
+|---|---|---|
+| Queries a second for each core | 4,709; 4,135; 4,216 | 4,087; 4,246; 4,386 |
+| Query p99, ms | 4.8; 4.6; 4.5 | 8.8; 4.1; 3.8 |
+
+In the first run after, the machine waited 107 s for its host's cores, against 2 to 17 s in the others. Three runs of this spread could not show a change of under a tenth.
