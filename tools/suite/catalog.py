@@ -99,7 +99,9 @@ JAVA_LINTERS = linter(
 )
 
 BESIDE_THE_BUILD = [
-    linter("shell", "shellcheck", r"git grep -lE '^#!.*\b(ba)?sh\b' | xargs shellcheck -x"),
+    linter(
+        "shell", "shellcheck", r"git grep -lE '^#!.*\b(ba)?sh\b' ':!*.md' | xargs shellcheck -x"
+    ),
     linter("python", "ruff", "ruff check --no-cache && ruff format --no-cache --diff"),
     linter(
         "python-types",

@@ -15,15 +15,18 @@ public sealed interface Condition {
    * Whether any revocation makes it false for good. Not so for an absence: a delete that needs a
    * value ends in a conflict there, and changes nothing.
    */
-  default boolean namesVersion() {
-    return this instanceof IfStamp || (this instanceof IfVersion it && !it.version().isAbsent());
-  }
+  boolean namesVersion();
 
   @Tag(2)
   record IfPresent() implements Condition {
     @Override
     public boolean allows(Version current) {
       return !current.isAbsent();
+    }
+
+    @Override
+    public boolean namesVersion() {
+      return false;
     }
   }
 
@@ -37,6 +40,11 @@ public sealed interface Condition {
     public boolean allows(Version current) {
       return current.equals(version);
     }
+
+    @Override
+    public boolean namesVersion() {
+      return !version.isAbsent();
+    }
   }
 
   /**
@@ -48,6 +56,11 @@ public sealed interface Condition {
     @Override
     public boolean allows(Version current) {
       return current.equals(stamp);
+    }
+
+    @Override
+    public boolean namesVersion() {
+      return true;
     }
   }
 }
