@@ -33,7 +33,7 @@ class KilledWritersTest {
 
   @Test
   void withIfAbsentTakenForAVersionOneUndoesADelete() {
-    assertCaught(new Mutant("protocol.Condition", "namesVersion", Mutant::returnTrue));
+    assertCaught(new Mutant("protocol.Condition$IfVersion", "namesVersion", Mutant::returnTrue));
   }
 
   private static void assertCaught(Mutant mutant) {
