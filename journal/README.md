@@ -84,6 +84,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Deadlines put writes in order](deadlines-order-writes.md) | Partly shipped |
 | [Writes round a cut link](writes-round-a-cut-link.md) | Shipped |
 | [What a write and a move cost](what-a-write-costs.md) | Shipped |
+| [Roll calls order a killed client's last write](roll-calls.md) | Shipped |
 
 ## Memory and bytes
 
@@ -216,6 +217,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A cluster opens once](a-cluster-opens-once.md) | Shipped |
 | [Sharing an import, a backup or a restore](sharing-bulk-jobs.md) | Not shipped |
 | [A load in pieces](a-load-in-pieces.md) | Shipped |
+| [An export is of one instant](an-export-of-one-instant.md) | Shipped |
 
 ## PostgreSQL
 
@@ -233,6 +235,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Rounds for fronted commits](rounds-for-fronted-commits.md) | Shipped |
 | [Comparing fronted reads with SQL, by seed](comparing-fronted-reads-with-sql.md) | Shipped |
 | [Proofs that a fronted database cannot forge](fronting-proofs.md) | Shipped |
+| [Never choose a primary](never-choose-a-primary.md) | Shipped |
 
 ## The gateway and other languages
 
@@ -247,6 +250,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Keeping a Redis client that pauses](paused-readers.md) | Shipped |
 | [The gateway's speed](gateway-speed.md) | Shipped |
 | [Committing a pipeline's writes together](pipelined-writes.md) | Not shipped |
+| [The obvious check is the right one](the-obvious-check.md) | Shipped |
+| [The gateway's transactions only read](transactions-only-read.md) | Shipped |
 
 ## Linked mode
 
@@ -273,6 +278,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [How long a command takes to start](starting-a-command.md) | Shipped |
 | [Living inside a framework](living-inside-a-framework.md) | Shipped |
 | [A version for the whole cluster](a-cluster-version.md) | Shipped |
+| [A withdrawal that is confirmed](a-withdrawal-that-is-confirmed.md) | Shipped |
 
 ## The code
 
@@ -283,6 +289,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Messages are records, and their codec is derived](records-as-messages.md) | Shipped |
 | [What the transport assumes of Netty](checking-netty.md) | Shipped |
 | [Packages for the client's parts](client-packages.md) | Shipped |
+| [What ships, and what only tests](what-ships-and-what-only-tests.md) | Shipped |
+| [The cache's rooms, and one meaning for each word](rooms-and-words.md) | Shipped |
 
 ## Fault tests
 
@@ -308,6 +316,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A review of the tests that changed since 0.4.0](a-review-of-the-tests-since-0.4.0.md) | Record |
 | [What became of the bugs of 0.4.0](what-became-of-the-bugs-of-0.4.0.md) | Record |
 | [Where the missed limits went](where-the-missed-limits-went.md) | Record |
+| [A test run that starts with Maven](a-test-run-that-starts-with-maven.md) | Shipped |
 
 ## Measuring
 
