@@ -370,7 +370,7 @@ public final class Controller {
       leading.noteDispute();
       return completedFuture(new AdminMessage.Done());
     } else if (request instanceof AdminMessage.Adopt(String host)) {
-      return Adoption.of(host, store, machine.state(), leader != null && halt == null);
+      return Adoption.of(host, store, machine.state(), halt == null && !leading.awaitsWord());
     } else if (request instanceof AdminMessage.ListExpired) {
       return completedFuture(new AdminMessage.Expired(expired.list(machine.state())));
     } else if (request instanceof SetController change) {

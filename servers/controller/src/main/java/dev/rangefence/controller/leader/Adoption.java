@@ -16,8 +16,8 @@ public final class Adoption {
   private Adoption() {}
 
   /**
-   * @param working if the controllers are not, they admit nothing, and the word is left for their
-   *     recovery
+   * @param working if the controllers await a command instead, they admit nothing, and the word is
+   *     left for later
    */
   public static CompletableFuture<AdminMessage> of(
       String host, Store store, ControllerState state, boolean working) {
