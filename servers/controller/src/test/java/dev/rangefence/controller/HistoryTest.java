@@ -790,6 +790,18 @@ class HistoryTest {
   }
 
   @Test
+  void aRecoveryAsksForTheAdoptionOfAPromotedHostAndThenGoesOn() {
+    start(1);
+    loseControllers(database::promoteANamedHost);
+    assertRecoveryStops(cluster.admin.recoverWithoutMissing(), "adopt it");
+
+    cluster.await(cluster.admin.adopt("db2"));
+
+    cluster.runFor(seconds(25));
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  @Test
   void aConsentCoversNeitherABriefSilenceNorOneAfterItsCommand() {
     start(1);
     loseControllersAndServers(() -> database.silence("db2"));

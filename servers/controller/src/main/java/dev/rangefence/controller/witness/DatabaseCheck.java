@@ -132,7 +132,10 @@ public final class DatabaseCheck {
     if (!choice.stalled()) {
       stalledSinceNanos = term.nanos();
     }
-    if (!(choice.found() instanceof Instance found && seen instanceof Instance compared)) {
+    if (seen instanceof Sighting.Unreachable(String why, boolean unadopted) && unadopted) {
+      noteLoss(null, why + ". The recovery then goes on by itself");
+      term.after(PAUSE, () -> look(database, fit));
+    } else if (!(choice.found() instanceof Instance found && seen instanceof Instance compared)) {
       fit.completeExceptionally(new IllegalStateException("the database cannot be used: " + seen));
     } else if (isFit(choice, compared, wanted) && takesCommits(choice)) {
       if (found.id() == lossAcceptedOn) {
