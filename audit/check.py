@@ -248,13 +248,13 @@ def unnoticed(ops, events):
             [op for op in during if op.outcome not in ("ok", "conflict") and not only_reconnected(op)])
 
 
-def unrecorded(ops: list[Op], during: list[Op], spell: Event) -> list[object]:
+def unrecorded(ops: list[Op], spell: Event) -> list[object]:
     """The faults of one spell on PostgreSQL. Its detail is when the last controller was dead."""
     struck = int(spell.detail)
     tried = [op for op in writes(ops) if struck < op.start < spell.end]
-    late = [op for op in during if op.kind == "read" and op.start > struck + 3 * SECOND and within(op, spell)]
+    late = [op for op in ops if op.kind == "read" and struck + 3 * SECOND < op.start < spell.end]
     return [*(op for op in [*tried, *late] if op.outcome == "ok" and op.end < spell.end),
-            *([] if tried else ["not exercised"])]
+            *([] if tried and late else ["not exercised"])]
 
 
 def without_controllers(ops, events):
@@ -264,7 +264,7 @@ def without_controllers(ops, events):
     during = [op for op in ops if op.door not in ("closing", "closed") and any(within(op, e) for e in spells)]
     if any(spell.detail for spell in spells):
         return (f"{len(during)} operations",
-                [fault for spell in spells for fault in unrecorded(ops, during, spell)])
+                [fault for spell in spells for fault in unrecorded(ops, spell)])
     late = sum(any(e.start + 7 * SECOND < op.start < e.end for e in spells) for op in writes(during))
     return (f"{len(during)} operations, of which {late} writes after 7 s",
             [op for op in during if op.outcome not in ("ok", "conflict")] + ([] if late else ["not exercised"]))

@@ -49,7 +49,7 @@ class PlantedViolations(unittest.TestCase):
 
     def test_an_outage_of_the_controllers_on_postgres(self) -> None:
         spell = [Event("headless", 0, 20 * SECOND, str(SECOND))]
-        good = [put("a", 0.5, 10, "unknown"), get("-", 3, 4, outcome="refused"), put("b", 3, 13, "refused", key="other")]
+        good = [put("a", 0.5, 10, "unknown"), get("-", 5, 6, outcome="refused"), put("b", 3, 13, "refused", key="other")]
         for bad in put("c", 3, 4, key="other"), get("-", 5, 6, key="other"):
             self.catches(check.without_controllers, good, [*good, bad], spell)
 
