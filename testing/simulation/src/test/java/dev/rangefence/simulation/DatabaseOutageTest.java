@@ -15,6 +15,9 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +114,24 @@ class DatabaseOutageTest {
     cluster.controllers.forEach(name -> cluster.process(name).resume());
     world.runFor(ofSeconds(5));
     assertThat(read(DOOR)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aRefusedWriteIsNotSentAgainSoLateThatAShortStallLeavesItUnknown() {
+    pauseControllers();
+    world.runFor(ofSeconds(3));
+    List<CompletableFuture<WriteOutcome>> writes =
+        IntStream.range(0, 100)
+            .mapToObj(
+                i -> client.write(Key.of("key-" + i), REVOKED, Condition.always(), ofSeconds(2)))
+            .toList();
+    world.runFor(ofMillis(1930));
+
+    cluster.caches.forEach(name -> cluster.process(name).pause());
+
+    assertThat(writes)
+        .map(each -> (Object) world.await(each))
+        .hasOnlyElementsOfType(WriteOutcome.Refused.class);
   }
 
   @Test

@@ -63,6 +63,12 @@ public final class PendingWrite<T> extends Operation<T> {
   /** The least time that an attempt is given, if the write has it: an owner may hold it for 1 s. */
   private static final long ATTEMPT_NANOS = 1_500_000_000;
 
+  /**
+   * A refused write is not sent there again in the last tenth of its time, up to this much. The
+   * least delay would then turn a certain refusal into an unknown outcome.
+   */
+  private static final long MAX_SLACK_NANOS = 100_000_000;
+
   /** The slowest that a value is taken to travel: 250 KB a second. */
   private static final long NANOS_PER_BYTE = 4000;
 
@@ -404,7 +410,9 @@ public final class PendingWrite<T> extends Operation<T> {
               Math.max(attemptNanos, Math.min(maxAttemptNanos, 2 * (repliedNanos - sentNanos)));
           context.router.askAnother(connection, position() + refusals);
           keptAt = connection;
-          neededNanos = Math.max(neededNanos, (repliedNanos - sentNanos) * 3 / 2);
+          long slackNanos = Math.min(MAX_SLACK_NANOS, (deadlineNanos - sentNanos) / 10);
+          neededNanos =
+              Math.max(neededNanos, Math.max(slackNanos, (repliedNanos - sentNanos) * 3 / 2));
           context.retries.backOff(refusals++, PendingWrite.this::start);
         }
         case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE, DAMAGED -> fail(failure);
