@@ -29,6 +29,9 @@ So deleting writes made Spring worse. Our first version left its script failing 
 
 Spring on Jedis reads no reply at all, and Lettuce before 6.3 does not give its name. And any program that writes inside `MULTI` despite the errors, and is cut off there, sends the rest as plain writes. These are expected failures in `PlainWriteHazardsTest`.
 
+An independent review would have kept the refusal of 0.4.1 as well, since Spring on a Lettuce before 6.3 used to get an exception on a default gateway, and now gets a line in its log.
+That is a real loss. We took it because none of such a program's writes has ever worked there, while the refusal fails every library's transactions that read.
+
 ## A resent `RF.CAS`
 
 A library that resends an applied `RF.CAS` gets `CONFLICT`, which the promises called "not applied".
