@@ -164,11 +164,11 @@ def left_by_maven(tests: Tests) -> list[Job]:
 
 def for_seeds(name: str, java: list[str], plants_bugs: bool) -> list[str]:
     # The longest classes get a larger share, or they would end alone.
-    priority = SOON if SECONDS.get(name, 0) > 170 else LAST
-    threads = f"-XX:ActiveProcessorCount={min(8, len(CORES))}"
+    share = 24 if SECONDS.get(name, 0) > 250 else 8
+    threads = f"-XX:ActiveProcessorCount={min(share, len(CORES))}"
     # Each planted bug has its own copy of the classes, which runs too briefly to repay optimizing.
     compiler = ["-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=1g"] if plants_bugs else []
-    return [*priority, *java, threads, *compiler]
+    return [*LAST, *java, threads, *compiler]
 
 
 def scenarios(module: modules.Module) -> list[Job]:

@@ -7,8 +7,11 @@ import java.lang.classfile.CodeBuilder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Service under lasting conditions, and two bugs of 0.4.0 that one success for each key hid. */
+@Execution(ExecutionMode.CONCURRENT)
 class SteadyStateTest {
   private static final int SEEDS = Integer.getInteger("seeds", 24);
 
