@@ -16,4 +16,13 @@
       <property name="reportLevel" value="30"/>
     </properties>
   </rule>
+  <rule name="ExpectedToFailNamesItsException" language="java"
+      class="net.sourceforge.pmd.lang.rule.xpath.XPathRule"
+      message="Name the exception in withExceptions, or a broken test passes for the known bug.">
+    <priority>3</priority>
+    <properties>
+      <property name="xpath"
+          value="//Annotation[@SimpleName = 'ExpectedToFail'][not(.//MemberValuePair[@Name = 'withExceptions']) or .//ClassType[@SimpleName = ('Throwable', 'Exception')]]"/>
+    </properties>
+  </rule>
 </ruleset>

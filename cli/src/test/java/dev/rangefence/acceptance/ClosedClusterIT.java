@@ -184,7 +184,9 @@ final class ClosedClusterIT {
   }
 
   @Test
-  @ExpectedToFail("servers take any loader's writes until the cluster opens")
+  @ExpectedToFail(
+      value = "servers take any loader's writes until the cluster opens",
+      withExceptions = AssertionError.class)
   void suchARunAddsNoKeyAfterTheLastCheck() {
     try (RangefenceClient own = loadAda(GRANTS_NAME);
         RangefenceClient late = cluster.clientBuilder().name(Loading.CLIENT_NAME).build()) {

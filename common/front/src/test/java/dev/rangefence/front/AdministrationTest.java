@@ -7,10 +7,12 @@ import dev.rangefence.postgres.LocalPostgres;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.util.PSQLException;
 
 /** The application's commits go through, whatever it and its administrators ordinarily do. */
 final class AdministrationTest extends Stage {
@@ -27,7 +29,9 @@ final class AdministrationTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("it locks our objects and then a later table, and a writer does the opposite")
+  @ExpectedToFail(
+      value = "it locks our objects and then a later table, and a writer does the opposite",
+      withExceptions = CompletionException.class)
   void reassignOwnedDoesNotDeadlockWithAWriter() throws Exception {
     owner.run("create table later(id int)");
     addAllColumns("later", "later", List.of("id"));
@@ -289,7 +293,9 @@ final class AdministrationTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("only a session that waits can then count the time in which the leases run out")
+  @ExpectedToFail(
+      value = "only a session that waits can then count the time in which the leases run out",
+      withExceptions = PSQLException.class)
   void soItDoesWhereTheUptimeCannotBeRead() throws Exception {
     commitAfterAnIdleOutage();
   }

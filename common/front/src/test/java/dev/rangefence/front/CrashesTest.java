@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.core.Key;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.postgres.Primary;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +54,9 @@ final class CrashesTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("nothing tells a database that an address now leads to it")
+  @ExpectedToFail(
+      value = "nothing tells a database that an address now leads to it",
+      withExceptions = AssertionError.class)
   void aClosedCopyThatTakesOverTheAddressStartsAClosing() throws Exception {
     String copy = restoreCopyAndClose();
     assertThat(standing().generation()).isNotZero();
@@ -136,7 +139,9 @@ final class CrashesTest extends Stage {
    * It plants the zeroes that an early promotion leaves, since not every PostgreSQL has that bug.
    */
   @Test
-  @ExpectedToFail("only the relay and 'front resume' mend the signals")
+  @ExpectedToFail(
+      value = "only the relay and 'front resume' mend the signals",
+      withExceptions = UncheckedIOException.class)
   void aDumpNeedsNoClusterAfterAnEarlyPromotion() throws Exception {
     String signal =
         owner.text("select pg_relation_filepath('rangefence_front.called')").orElseThrow();

@@ -365,7 +365,9 @@ final class DdlTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("none of our code runs in that session, and a hit asks the database nothing")
+  @ExpectedToFail(
+      value = "none of our code runs in that session, and a hit asks the database nothing",
+      withExceptions = AssertionError.class)
   void ddlWithEventTriggersOffOutwaitsTheLeases() throws Exception {
     assumeThat(owner.text("select current_setting('event_triggers', true)")).isPresent();
     assertThat(standing().kept()).containsExactly("acl");

@@ -145,7 +145,9 @@ final class LostCommitsTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("the primary knows nothing of a copy that is not connected to it")
+  @ExpectedToFail(
+      value = "the primary knows nothing of a copy that is not connected to it",
+      withExceptions = AssertionError.class)
   void aValueWaitsForAStandbyThatIsAway() throws Exception {
     server.backUpTo(folder.resolve("away"), true);
     await("not exists (select from pg_stat_get_wal_senders())");

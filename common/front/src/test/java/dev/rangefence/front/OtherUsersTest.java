@@ -253,7 +253,9 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("PostgreSQL locks a relation before it checks the right to use it")
+  @ExpectedToFail(
+      value = "PostgreSQL locks a relation before it checks the right to use it",
+      withExceptions = AssertionError.class)
   void aLockThatItTakesOnPurposeKeepsNoKeyOutOfMemory() throws Exception {
     analyst.run(
         """
@@ -264,7 +266,9 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("a schema is altered with no lock, so a table in it could be fronted meanwhile")
+  @ExpectedToFail(
+      value = "a schema is altered with no lock, so a table in it could be fronted meanwhile",
+      withExceptions = AssertionError.class)
   void aChangeToItsOwnSchemaKeepsNoTableOutOfMemory() throws Exception {
     superuser.run("create schema own authorization analyst");
     analyst.run("begin; alter schema own owner to analyst");

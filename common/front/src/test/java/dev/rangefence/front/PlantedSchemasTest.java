@@ -131,7 +131,9 @@ final class PlantedSchemasTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("the restore itself calls that function, in place of ours")
+  @ExpectedToFail(
+      value = "the restore itself calls that function, in place of ours",
+      withExceptions = AssertionError.class)
   void norDoesARestoreTakeItsFunctionForOurs() throws Exception {
     restoreOver(
         """

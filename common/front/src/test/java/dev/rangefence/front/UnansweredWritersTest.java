@@ -102,7 +102,9 @@ final class UnansweredWritersTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("it then needs CLUSTER, which waits for the dump's lock")
+  @ExpectedToFail(
+      value = "it then needs CLUSTER, which waits for the dump's lock",
+      withExceptions = AssertionError.class)
   void norDoesItThenWaitForADump() throws Exception {
     logAllDdl();
     superuser.run("alter function rangefence_guard.trip_unseen security invoker");

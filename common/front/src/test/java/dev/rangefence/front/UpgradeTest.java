@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -194,7 +195,9 @@ final class UpgradeTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail("inside a transaction, setup cannot first change the event trigger of 0.4.0")
+  @ExpectedToFail(
+      value = "inside a transaction, setup cannot first change the event trigger of 0.4.0",
+      withExceptions = CompletionException.class)
   void otherDdlMayWaitForSetup() throws Exception {
     Session setup = login("rangefence");
     setup.run("begin; " + Schemas.guardFor("owner"));

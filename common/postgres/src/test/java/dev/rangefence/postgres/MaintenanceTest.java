@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,7 +64,9 @@ class MaintenanceTest {
 
   /** A transaction holds the command's locks for as long as a large table would. */
   @Test
-  @ExpectedToFail("PostgreSQL lets no query past their locks")
+  @ExpectedToFail(
+      value = "PostgreSQL lets no query past their locks",
+      withExceptions = CompletionException.class)
   void aMissIsAnsweredDuringMaintenanceThatLocks() throws SQLException {
     try (Connection connection = Connections.to(server.url(), null).connectTo(0);
         Statement maintenance = connection.createStatement()) {
@@ -74,7 +77,9 @@ class MaintenanceTest {
   }
 
   @Test
-  @ExpectedToFail("it passes every row version that PostgreSQL keeps for the transaction")
+  @ExpectedToFail(
+      value = "it passes every row version that PostgreSQL keeps for the transaction",
+      withExceptions = AssertionError.class)
   void aLongTransactionAddsNothingToAListingsWork() throws SQLException {
     try (Connection connection = Connections.to(server.url(), null).connectTo(0);
         Statement report = connection.createStatement()) {

@@ -14,6 +14,7 @@ import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.CommitMark;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -158,7 +159,9 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail("the dump drops the tables, and stops at a schema with routines it does not know")
+  @ExpectedToFail(
+      value = "the dump drops the tables, and stops at a schema with routines it does not know",
+      withExceptions = UncheckedIOException.class)
   void aCleanRestoreThatStopsAtErrorsLoadsIt() {
     server.runClient("pg_dump", "-Fc", "-f", "dump", "postgres");
     new Node(server.url(), cluster).close();

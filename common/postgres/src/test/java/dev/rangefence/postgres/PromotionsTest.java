@@ -546,7 +546,9 @@ class PromotionsTest {
   }
 
   @Test
-  @ExpectedToFail("nothing shows that its extra commit was never acknowledged")
+  @ExpectedToFail(
+      value = "nothing shows that its extra commit was never acknowledged",
+      withExceptions = AssertionError.class)
   void alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed() {
     name("*");
     promoteOnceCaughtUp();

@@ -255,7 +255,9 @@ class RefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("the trigger runs for each write in turn, which takes longer than they may wait")
+  @ExpectedToFail(
+      value = "the trigger runs for each write in turn, which takes longer than they may wait",
+      withExceptions = AssertionError.class)
   void aHotKeysWritesPassASlowTrigger() {
     onEachUpdate("perform pg_sleep(0.05)");
 

@@ -68,7 +68,9 @@ class LocateTest {
   }
 
   @Test
-  @ExpectedToFail("it follows a second server only from its first call on, which does not wait")
+  @ExpectedToFail(
+      value = "it follows a second server only from its first call on, which does not wait",
+      withExceptions = AssertionError.class)
   void itsFirstCallAfterAPauseIsAsFreshAsAnyOther() {
     cluster.drained.add("a");
     cluster.moveAllTo("b");

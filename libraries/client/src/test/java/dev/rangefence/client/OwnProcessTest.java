@@ -64,7 +64,9 @@ class OwnProcessTest {
   }
 
   @Test
-  @ExpectedToFail("a library's class whose initializer meets a full heap is broken for good")
+  @ExpectedToFail(
+      value = "a library's class whose initializer meets a full heap is broken for good",
+      withExceptions = AssertionError.class)
   void norIsALibrarysInitializerLeftForTheFirstCall() throws IOException {
     assertThat(
             outputOf(CallsOnce.class, "-Xlog:class+init")

@@ -192,7 +192,9 @@ final class WideReadsTest {
   }
 
   @Test
-  @ExpectedToFail("all the keys of one step join the line for their servers at once")
+  @ExpectedToFail(
+      value = "all the keys of one step join the line for their servers at once",
+      withExceptions = AssertionError.class)
   void norForMostOfOneHugeStep() {
     assertSmallReadOvertakes(Snapshot::getAllAsync);
   }

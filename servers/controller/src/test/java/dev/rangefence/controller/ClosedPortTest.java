@@ -106,7 +106,9 @@ class ClosedPortTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("an honest user's complaints look like those of one who only wants it barred")
+  @ExpectedToFail(
+      value = "an honest user's complaints look like those of one who only wants it barred",
+      withExceptions = AssertionError.class)
   void aServerLosesItsRangesIfItsOnlyUserCannotReachIt() {
     floodWithComplaintsOfA("sales");
 

@@ -283,7 +283,8 @@ class FallbackTest extends Story {
 
   @Test
   @ExpectedToFail(
-      "with no controller, a range takes no write once its token's versions are used up")
+      value = "with no controller, a range takes no write once its token's versions are used up",
+      withExceptions = AssertionError.class)
   void aRangeTakesAnyNumberOfWritesWithNoController() {
     killControllers();
     Tenure tenure = a.agent.tenureAt(POSITION);
@@ -300,7 +301,9 @@ class FallbackTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("only a controller gives a range a new owner")
+  @ExpectedToFail(
+      value = "only a controller gives a range a new owner",
+      withExceptions = AssertionError.class)
   void aRangeWhoseServerRestartsWithNoControllerTakesWritesAgain() {
     killControllers();
     cluster.runFor(seconds(4));
@@ -371,7 +374,9 @@ class FallbackTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("half of a split move stays out if only the other half was recorded")
+  @ExpectedToFail(
+      value = "half of a split move stays out if only the other half was recorded",
+      withExceptions = AssertionError.class)
   void aMoveThatWasSplitAndHalfRecordedFallsBackToo() {
     Interval tablet = Wire.TABLETS.get(1);
     cluster.tablets.groups.put(tablet, 1);

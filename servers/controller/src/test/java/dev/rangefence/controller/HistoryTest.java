@@ -752,7 +752,9 @@ class HistoryTest {
   }
 
   @Test
-  @ExpectedToFail("every disk and every memory that knew of the commit is gone")
+  @ExpectedToFail(
+      value = "every disk and every memory that knew of the commit is gone",
+      withExceptions = AssertionError.class)
   void aRecoveryNoticesARollbackThoughEveryServerHasRestarted() {
     start(1);
     loseControllersAndServers(() -> {

@@ -10,7 +10,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The controllers' disks go back to each moment of the founding, beside empty storage (I8). */
 class SecondFoundingTest extends Story {
   @Test
-  @ExpectedToFail("disks that go back to just after the word look like a crash at that moment")
+  @ExpectedToFail(
+      value = "disks that go back to just after the word look like a crash at that moment",
+      withExceptions = AssertionError.class)
   void oneWordFoundsOneCluster() {
     long founded = cluster.group().end().index();
     for (long entries = 0; entries <= founded; entries++) {

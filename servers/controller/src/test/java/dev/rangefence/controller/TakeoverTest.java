@@ -229,7 +229,9 @@ class TakeoverTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("with no controller, saturated storage renews no lease, and so gets every read")
+  @ExpectedToFail(
+      value = "with no controller, saturated storage renews no lease, and so gets every read",
+      withExceptions = AssertionError.class)
   void hitsGoOnWithNoControllerWhileStorageTakesMostOfASecond() {
     cluster.wires.values().forEach(wire -> wire.latencies.put(0, seconds(0.7)));
     killControllers();

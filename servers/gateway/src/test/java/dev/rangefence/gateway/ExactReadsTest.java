@@ -73,7 +73,9 @@ class ExactReadsTest {
   }
 
   @Test
-  @ExpectedToFail("each page of a listing waits for the one before")
+  @ExpectedToFail(
+      value = "each page of a listing waits for the one before",
+      withExceptions = AssertionError.class)
   void fortyThousandKeysOfOnePrefixComeWithinASecondOfRoundTrips() {
     for (int i = 10_000; i < 50_000; i++) {
       rig.client.table.put(
@@ -118,7 +120,9 @@ class ExactReadsTest {
   }
 
   @Test
-  @ExpectedToFail("the gateway pauses no write between two steps")
+  @ExpectedToFail(
+      value = "the gateway pauses no write between two steps",
+      withExceptions = AssertionError.class)
   void aReadEndsThoughItsChoiceOfKeysChangesInEveryRoundTrip() {
     Rig writer = new Rig(rig);
     writer.ask("SET pointer target-0");

@@ -131,7 +131,9 @@ class MemoryTest {
   }
 
   @Test
-  @ExpectedToFail("readers that stall on different large values fail others' large reads for 5 s")
+  @ExpectedToFail(
+      value = "readers that stall on different large values fail others' large reads for 5 s",
+      withExceptions = AssertionError.class)
   void stalledReadersOfManyValuesKeepNobodyFromReadingLargeOnes() {
     for (int version = 2; version < 9; version++) {
       stalledReader(version);

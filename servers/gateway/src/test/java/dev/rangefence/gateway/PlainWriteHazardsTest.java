@@ -23,7 +23,7 @@ class PlainWriteHazardsTest {
   private final Rig reconnected = new Rig(revoker);
 
   @Test
-  @ExpectedToFail(RESENT)
+  @ExpectedToFail(value = RESENT, withExceptions = AssertionError.class)
   void aResentWriteUndoesNoRevocation() {
     loseRepliesAndRevoke(GRANT);
     reconnected.ask(GRANT);
@@ -32,7 +32,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(RESENT)
+  @ExpectedToFail(value = RESENT, withExceptions = AssertionError.class)
   void norDoesOneAtAnotherGateway() {
     loseRepliesAndRevoke(GRANT);
     revoker.atAnotherGateway("*").ask(GRANT);
@@ -41,7 +41,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(RESENT)
+  @ExpectedToFail(value = RESENT, withExceptions = AssertionError.class)
   void norOneWhoseFirstConnectionSeemsOpen() {
     old.ask(GRANT);
     revoke();
@@ -59,7 +59,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(RESENT)
+  @ExpectedToFail(value = RESENT, withExceptions = AssertionError.class)
   void norASlowPipeline() {
     loseRepliesAndRevoke(GRANT, OTHER, GRANT);
     sendSlowly(reconnected, GRANT, OTHER, GRANT);
@@ -68,7 +68,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(RESENT)
+  @ExpectedToFail(value = RESENT, withExceptions = AssertionError.class)
   void norALongPipeline() {
     String[] pipeline =
         IntStream.rangeClosed(0, 10_000)
@@ -81,7 +81,9 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail("a plain write that the network has held is applied however late it comes")
+  @ExpectedToFail(
+      value = "a plain write that the network has held is applied however late it comes",
+      withExceptions = AssertionError.class)
   void aLateWriteUndoesNoRevocation() {
     String wire = Rig.wireOf(GRANT);
     old.send(wire.substring(0, 1));
@@ -119,7 +121,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(CUT)
+  @ExpectedToFail(value = CUT, withExceptions = AssertionError.class)
   void theRestOfACutTransactionIsNotAppliedAlone() {
     old.ask("MULTI", GRANT);
     sendSlowly(reconnected, OTHER, "EXEC");
@@ -128,7 +130,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail(CUT)
+  @ExpectedToFail(value = CUT, withExceptions = AssertionError.class)
   void norDoesItUndoARevocationAtAnotherGateway() {
     loseRepliesAndRevoke(WATCH, "MULTI");
     sendSlowly(revoker.atAnotherGateway("*"), GRANT, OTHER, "EXEC");
@@ -143,7 +145,9 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  @ExpectedToFail("Spring on another library, or an old Lettuce, does not see its writes refused")
+  @ExpectedToFail(
+      value = "Spring on another library, or an old Lettuce, does not see its writes refused",
+      withExceptions = AssertionError.class)
   void aTransactionThatChangesNothingSaysSoWhereSpringLooks() {
     assertToldAtMultiOrRevoked();
   }

@@ -26,13 +26,17 @@ final class PredecessorStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("the founders' clocks say which cluster is the older one")
+  @ExpectedToFail(
+      value = "the founders' clocks say which cluster is the older one",
+      withExceptions = AssertionError.class)
   void alsoIfItsClocksWereSetBack() {
     assertThat(stopsIfCreatedAfter(Duration.ofDays(-1))).isTrue();
   }
 
   @Test
-  @ExpectedToFail("release 0.4.0 does not note that it has created a cluster empty")
+  @ExpectedToFail(
+      value = "release 0.4.0 does not note that it has created a cluster empty",
+      withExceptions = AssertionError.class)
   void alsoIfAFormerReleaseCreatedIt() {
     SimStorage storage = new SimStorage(1, folder);
     storage.former.onControllers = true;

@@ -158,7 +158,9 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("they look like one history in which two groups have lost their latest disks")
+  @ExpectedToFail(
+      value = "they look like one history in which two groups have lost their latest disks",
+      withExceptions = AssertionError.class)
   void norIfAnOlderGroupIsOfTheNewerHistory() {
     begin(27);
     storage.start("storage-4");

@@ -63,7 +63,8 @@ final class UpgradeStoriesTest {
 
   @Test
   @ExpectedToFail(
-      "no disk knows of its groups, so it looks like a node that joined after a snapshot")
+      value = "no disk knows of its groups, so it looks like a node that joined after a snapshot",
+      withExceptions = AssertionError.class)
   void evenIfTheyWereLostBeforeStorageWasUpgraded() {
     drainWithOneDownBeforeStorageIsUpgraded();
     storage.former.onStorage = false;
@@ -72,7 +73,9 @@ final class UpgradeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("every disk is then as after a rollback in which the controllers lost nothing")
+  @ExpectedToFail(
+      value = "every disk is then as after a rollback in which the controllers lost nothing",
+      withExceptions = AssertionError.class)
   void orIfTheyAllRestartedWhileItWasDown() {
     controllersRestartTogether = true;
     drainWithOneDownBeforeStorageIsUpgraded();

@@ -134,7 +134,9 @@ final class FrontedReadsTest {
   }
 
   @Test
-  @ExpectedToFail("no snapshot can pause SQL writers")
+  @ExpectedToFail(
+      value = "no snapshot can pause SQL writers",
+      withExceptions = AssertionError.class)
   void aSnapshotEndsThoughItsChoiceOfKeysChangesInEveryStep() {
     Key pointer = COLD.getFirst();
     IntStream.range(0, 100).forEach(n -> rows.put(Key.of("sql/t/" + n), ROWS));
@@ -174,7 +176,9 @@ final class FrontedReadsTest {
   }
 
   @Test
-  @ExpectedToFail("while a table is out of memory, each step reads all earlier keys again")
+  @ExpectedToFail(
+      value = "while a table is out of memory, each step reads all earlier keys again",
+      withExceptions = AssertionError.class)
   void aLongWalkDoesNotReadAllItsKeysAgainAtEachStep() {
     List<Key> keys = IntStream.range(0, 200).mapToObj(id -> Key.of("sql/t/{cold}" + id)).toList();
     keys.forEach(key -> rows.put(key, ROWS));

@@ -20,7 +20,9 @@ class OverloadTrialTest {
 
   /** The survivors have so little to spare that a single seed may pass by chance. */
   @Test
-  @ExpectedToFail("15 s after a third of the servers died, some queries of large values still fail")
+  @ExpectedToFail(
+      value = "15 s after a third of the servers died, some queries of large values still fail",
+      withExceptions = AssertionError.class)
   void allQueriesAreAnsweredAgainAfterAThirdWasKilled() {
     for (int seed = 1; seed <= 6; seed++) {
       assertThat(killAThirdUnderLargeValues(seed)).allMatch(Figure::met);
@@ -29,7 +31,9 @@ class OverloadTrialTest {
 
   /** The same client loses nothing if its keys are hits. */
   @Test
-  @ExpectedToFail("a miss keeps its place in the client's window for several of the server's turns")
+  @ExpectedToFail(
+      value = "a miss keeps its place in the client's window for several of the server's turns",
+      withExceptions = AssertionError.class)
   void aLightClientsMissesAreAnsweredBesideAFloodOfHits() {
     Simulate.silenceLogs();
     try (var cluster = new LoadedCluster(new LoadedCluster.Shape(3, 1, 500, false), 1)) {

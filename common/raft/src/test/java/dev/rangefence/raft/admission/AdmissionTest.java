@@ -387,7 +387,9 @@ class AdmissionTest extends HandPlayedGroup {
   }
 
   @Test
-  @ExpectedToFail("a copy that has its original's address too passes for a restart")
+  @ExpectedToFail(
+      value = "a copy that has its original's address too passes for a restart",
+      withExceptions = AssertionError.class)
   void aCopyAtTheSameAddressAndASecondDiskThatGoesBackLoseNothing() {
     assertACopyAndARollbackLoseNothing("host-1");
   }

@@ -26,7 +26,9 @@ public class TwoHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a short standstill passes for a pause, so both histories have one term")
+  @ExpectedToFail(
+      value = "a short standstill passes for a pause, so both histories have one term",
+      withExceptions = AssertionError.class)
   void andIfItHeldTheirMemoryAndWasOnlySecondsOld() {
     assertThat(failures("young", TwoHistories::playWithAYoungSnapshotOfMemory)).isEmpty();
   }

@@ -403,7 +403,9 @@ class SnapshotTest {
   }
 
   @Test
-  @ExpectedToFail("replicas that all share damage from an earlier release cannot refill a peer")
+  @ExpectedToFail(
+      value = "replicas that all share damage from an earlier release cannot refill a peer",
+      withExceptions = AssertionError.class)
   void aGroupWhoseCopiesShareOldRotRefillsAReplica() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
       TestNode late = group.others(group.leader()).getFirst();

@@ -132,7 +132,9 @@ class ClusterTrackerTest {
   }
 
   @Test
-  @ExpectedToFail("a successor whose clocks are behind is not followed if it came within seconds")
+  @ExpectedToFail(
+      value = "a successor whose clocks are behind is not followed if it came within seconds",
+      withExceptions = AssertionError.class)
   void aSuccessorWhoseClocksAreAnHourBehindIsFollowedHoweverSoonItCame() {
     NODES.forEach(node -> start(node, ours));
     track(NODES);

@@ -44,7 +44,9 @@ final class ReclaimerTest {
 
   /** The memtables of all groups are flushed into the reserve. */
   @Test
-  @ExpectedToFail("no step of the compaction fits in a quarter of the reserve")
+  @ExpectedToFail(
+      value = "no step of the compaction fits in a quarter of the reserve",
+      withExceptions = AssertionError.class)
   void alsoIfFlushesHaveTakenMostOfTheReserve() throws RocksDBException {
     deletesFreeRoom(1, 2, RESERVE_BYTES / 4);
   }

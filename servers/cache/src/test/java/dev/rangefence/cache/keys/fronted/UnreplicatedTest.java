@@ -22,7 +22,9 @@ class UnreplicatedTest {
   }
 
   @Test
-  @ExpectedToFail("each first miss is forgotten before the second comes")
+  @ExpectedToFail(
+      value = "each first miss is forgotten before the second comes",
+      withExceptions = AssertionError.class)
   void alsoIfManyKeysAreReadInTurn() {
     keptInOnePassOver(20_000);
     assertThat(keptInOnePassOver(20_000)).isEqualTo(20_000);
