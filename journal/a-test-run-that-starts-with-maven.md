@@ -64,3 +64,23 @@ Maven stops at the first module that fails. The runner then makes a job of each 
 
 A test closes its cluster before JUnit knows the result. So every temporary cluster saves its logs in the job's folder, and a listener deletes those of tests that did not fail.
 A failed job prints the last twelve lines of each, and a scenario's findings. For a cluster that a class shares, those lines are from the end of the class.
+
+## The whole runs
+
+`mvn verify` passed whole in a fresh clone of 8d5de07b, on two cores and started under JDK 17, in 23 minutes (*busy*, at a load of up to 160). Its 266 classes were exactly those that the runner leaves to it.
+
+The first whole run of CI, at d1940f09, took 2,014 s. **So the aim of 22 minutes is missed, and that run shows no gain.**
+
+| Phase | Seconds | What set it |
+|---|---|---|
+| All before the fault tests | 715 | Maven stopped at a lint error after 27 s, so its classes ran as jobs from 500 s on. `PlantedBugsTest` ended at 665 |
+| Real time | 1,299 | Scenarios and the other wide jobs took 760. Other work began beside the last 370 s. `upgrade-starved` is new, and costs 46 |
+
+- **We had measured four easy bugs, and guessed wrong about the rest.** `PlantedBugsTest` took 569 s, where it had taken 326. Four of its searches took 240 to 442 s on eight threads. Classes that long now get 24 threads, which no whole run has timed yet.
+- Three other classes with planted bugs went from between 224 and 287 s to between 142 and 175.
+- The calm tests took up to 1.8 times as long while seeds ran behind them. They ended at 500 s.
+- Scenarios kept their cores 49 to 80% busy. Seeds could fill the rest, but we would not put them behind a fault test's limits.
+
+## Naming the exceptions
+
+JUnit's reports of those runs gave the cause of each expected failure, and a script wrote it into each mark that had none. Six are no `AssertionError`. A rule of PMD now refuses a mark that names nothing, `Throwable` or `Exception`.
