@@ -131,7 +131,7 @@ class OperationsIT {
             line -> line.startsWith("{\"key_base64\":\"YnVsazr/\",\"value_base64\":\"AP8=\","));
 
     cli.ok("delete", "bulk:é");
-    cli.run("import", exported, "--overwrite").fails(1, "left out 1 lines");
+    cli.run("import", exported, "--overwrite").fails(1, "left out 1 of the lines");
     cli.run("get", "bulk:é").exits(1);
     Files.writeString(exported, Files.readString(exported).replaceAll(",\"version\":\"\\d+\"", ""));
     cli.ok("import", exported, "--overwrite");

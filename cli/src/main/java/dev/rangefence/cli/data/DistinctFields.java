@@ -8,7 +8,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a line with both "key" and "Key", of which Jackson would keep the later one. */
+/**
+ * Refuses what Jackson would hide: both "key" and "Key", of which it keeps the later one, and a
+ * version of null, which it takes for none, and so for a write with no condition.
+ */
 final class DistinctFields extends JsonParserDelegate {
   private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -24,6 +27,10 @@ final class DistinctFields extends JsonParserDelegate {
       names.clear();
     } else if (depth == 1 && token == JsonToken.FIELD_NAME && !names.add(currentName())) {
       throw new IllegalArgumentException("the field \"" + currentName() + "\" appears twice");
+    } else if (depth == 1
+        && token == JsonToken.VALUE_NULL
+        && "version".equalsIgnoreCase(currentName())) {
+      throw new IllegalArgumentException("the version is null: give one, or leave the field out");
     }
     return token;
   }

@@ -125,8 +125,8 @@ public final class ImportCommand extends TargetedCommand {
     if (outdated > 0) {
       throw new CommandFailure(
           Exit.NO,
-          ("left out %d lines, the first of them line %d, whose keys have been written or deleted"
-                  + " since their \"version\". The others are in")
+          ("left out %d of the lines, first line %d, whose keys have been written or deleted since"
+                  + " their \"version\", also if that was by an earlier import. Any others are in")
               .formatted(outdated, firstOutdatedLine));
     }
   }

@@ -230,6 +230,7 @@ class LineReaderTest {
             "name",
             "\"secret\", \"version\": \"0\"",
             "version 0",
+            "\"secret\", \"version\": null", "version is null",
             "\"secret",
             "ends in the middle")
         .forEach((value, cause) ->

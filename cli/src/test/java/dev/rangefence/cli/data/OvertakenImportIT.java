@@ -88,7 +88,7 @@ class OvertakenImportIT {
         file, Files.readString(file).replace(edit.formatted("editor"), edit.formatted("viewer")));
 
     cli.run("import", file, "--if-absent").fails(2, "has a version", "Nothing was written");
-    cli.run("import", file, "--overwrite").fails(1, "left out 2 lines");
+    cli.run("import", file, "--overwrite").fails(1, "left out 2 of the lines");
     cli.reading(Files.readAllBytes(file)).run("import", "--overwrite").fails(1, "left out");
 
     assertThat(cli.ok("get", "old-put").out()).isEqualTo("none");

@@ -77,6 +77,7 @@ final class SnapshotViews {
         close(id);
         yield completedFuture(new Done());
       }
+      case BackupMessage.Keep _ -> view.run(SnapshotViews::touch);
       default -> completedFuture(new Done());
     };
   }
@@ -104,6 +105,14 @@ final class SnapshotViews {
       view.thread.execute(view::disconnect);
       view.thread.shutdown();
     }
+  }
+
+  /** The database ends a view that is idle for long, as when this server has frozen. */
+  private static BackupMessage touch(SqlSession session) throws SQLException {
+    try (Statement statement = session.connection().createStatement()) {
+      statement.execute("select 1");
+    }
+    return new Done();
   }
 
   /** As many as fit a message. */
@@ -155,7 +164,7 @@ final class SnapshotViews {
         try (Statement statement = connection.createStatement()) {
           statement.execute(
               "set transaction isolation level repeatable read, read only;"
-                  + " set local idle_in_transaction_session_timeout = 0");
+                  + " set local idle_in_transaction_session_timeout = '5min'");
         }
       }
       return connection;
