@@ -51,3 +51,11 @@ Now 128 bits of each key's hash and the line's number go into up to 256 temporar
 
 `ExportIT` holds an export at its first line with a full pipe, on both stores, and deletes and adds keys meanwhile. `OvertakenImportIT` has the old export and the other cluster's version.
 `WithoutMissingIT` used to require that a piped export goes on past a group that is lost meanwhile. Its two halves were then of two instants, so it now requires a failure, and the same keys from the next run.
+
+## What an independent test found
+
+It took 37 exports under writes and kills, on both stores. Each was of one instant, and had every acknowledged write. They were short, so few kills met an open view. No old export undid anything.
+
+- `"version": null`, as a misspelt `jq` or a data frame writes it, made a line a plain write, which brought a deleted grant back. It is now refused.
+- By reading: only the cache server's own timer ended a view, so a frozen server would have held back `vacuum` for good. The database now ends one that is idle for five minutes, and a live export keeps it busy.
+- A second run of one import leaves out the lines that the first wrote. That is safe, and the message and the manual now say so.
