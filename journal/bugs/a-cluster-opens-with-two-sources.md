@@ -55,4 +55,7 @@ That changes the wire format, and was not tried. `ClosedClusterIT.suchARunAddsNo
 `accept-loss` is now refused while a cluster is closed. Nobody has used such a cluster and its source still exists, so the way on is to load it again, into an empty database. That is a new cluster, which refuses the paused run by its id.
 `HalfRestoredIT.noLossIsAcceptedWhileTheClusterIsClosed` shows it. The marks can still be lost together with the controllers, and `recover` cannot refuse that, since it does not know that they were there. So the test above stays.
 
+`TwoLossesTest` accepted two losses during a load, and so failed in CI. Its stories are unchanged, and now run with the refusal taken out, as on a controller of 0.4.1.
+Once no such controller can lead, the seal's comparison of versions may guard nothing that a recovery's new banners do not. That was not examined.
+
 The code that took over a load of 0.4.0 or 0.3.2 went, with its tests. Such a load now counts as another source's.

@@ -132,7 +132,7 @@ public final class Loader {
           .thenCompose(_ -> stop("another run has ended the load, and the cluster is open"));
     }
     for (Versioned banner : banners.values()) {
-      if (banner.found() && !banner.value().equals(source)) {
+      if (banner.found() && !isOwn(banner.value())) {
         return stopFor(banner.value().toUtf8(), source.toUtf8());
       }
     }
@@ -141,6 +141,10 @@ public final class Loader {
         ? completedFuture(null)
         : replace(banners, lacking.contains(EPOCH) ? List.of(EPOCH) : lacking, source)
             .thenCompose(_ -> begin());
+  }
+
+  private boolean isOwn(Bytes banner) {
+    return banner.equals(source);
   }
 
   /** Says whether the piece has yet to be written. Its name must be one line. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.classfile.instruction.InvokeInstruction;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.Loading;
@@ -29,7 +30,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A database loses a piece's key, another run writes it again, and it is lost once more (I9). */
+/**
+ * A database loses a piece's key, another run writes it again, and it is lost once more (I9). Only
+ * a controller of 0.4.1 accepts a loss during a load, so these stories run with one that does.
+ */
 public final class TwoLossesTest {
   private static final Key KEY = Key.of("door");
   private static final Bytes VALUE = Bytes.utf8("locked");
@@ -63,8 +67,30 @@ public final class TwoLossesTest {
   }
 
   @Test
-  void aSealDoesNotOutliveTheKeysThatWereReadBack() {
-    sealBetweenTwoLosses();
+  void noLossIsAcceptedDuringALoad() {
+    assertThatThrownBy(this::loseTheKey).hasMessageContaining("the cluster is closed");
+  }
+
+  @Test
+  void aSealDoesNotOutliveTheKeysThatWereReadBack(@TempDir Path disk) {
+    assertThat(acceptingLosses(true).failureOf(TwoLossesTest.class, disk, "seal")).isNull();
+  }
+
+  private static Mutant acceptingLosses(boolean comparesVersions) {
+    return Mutant.everywhere(
+        "controller.leader.AdminRequests",
+        name -> name.endsWith(".AdminRequests") || name.endsWith(".load.Loader"),
+        (code, element) -> {
+          String callee =
+              element instanceof InvokeInstruction call ? call.name().stringValue() : "";
+          if (callee.equals("isBeingLoaded")) {
+            code.pop().iconst_0();
+          } else if (callee.equals("matches") && !comparesVersions) {
+            code.pop2().iconst_1();
+          } else {
+            code.with(element);
+          }
+        });
   }
 
   private void sealBetweenTwoLosses() {
@@ -83,17 +109,20 @@ public final class TwoLossesTest {
 
   @Test
   void withVersionsUncomparedItDoes(@TempDir Path disk) {
-    Mutant mutant = new Mutant("load.Versions", "matches", Mutant::returnTrue);
-
-    assertThat(mutant.failureOf(TwoLossesTest.class, disk)).contains("unsealed pieces");
+    assertThat(acceptingLosses(false).failureOf(TwoLossesTest.class, disk, "seal"))
+        .contains("unsealed pieces");
   }
 
-  /** Runs the story of the seal, for other class loaders. */
-  public static @Nullable String failureOf(Path disk) {
+  /** Runs the story of the seal or of the opening, for other class loaders. */
+  public static @Nullable String failureOf(Path disk, String which) {
     TwoLossesTest story = new TwoLossesTest();
     story.writeTheKey(disk);
     try {
-      story.sealBetweenTwoLosses();
+      if (which.equals("seal")) {
+        story.sealBetweenTwoLosses();
+      } else {
+        story.openBetweenTwoLosses();
+      }
       return null;
     } catch (AssertionError failure) {
       return failure.toString();
@@ -103,7 +132,11 @@ public final class TwoLossesTest {
   }
 
   @Test
-  void theOpeningDoesNotOutliveTheSealsThatWereSeen() {
+  void theOpeningDoesNotOutliveTheSealsThatWereSeen(@TempDir Path disk) {
+    assertThat(acceptingLosses(true).failureOf(TwoLossesTest.class, disk, "opening")).isNull();
+  }
+
+  private void openBetweenTwoLosses() {
     world.await(loader.seal(0, "", first, this::readBack));
     var left = new Loader(cluster.admin, withHeldReads(), "a file", 1).openIfWhole();
     CompletableFuture<Void> firstLook = afterTheNextRead();

@@ -82,13 +82,17 @@ final class AdminRequests {
   private AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
     if (leader.history == null) {
       return new Refused("this cluster does not keep its data in PostgreSQL");
-    } else if (leader.state.closed()) {
+    } else if (isBeingLoaded()) {
       return new Refused(
           "the cluster is closed, so its keys are still in their source. Bring back the database"
               + " that has the commits, or load the source again with an empty database and"
               + " controllers on empty folders");
     }
     return leader.history.acceptLoss(request);
+  }
+
+  private boolean isBeingLoaded() {
+    return leader.state.closed();
   }
 
   /** Whether {@code request} would start a move, and so be answered only after its commits. */
