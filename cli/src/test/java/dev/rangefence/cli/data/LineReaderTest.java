@@ -230,7 +230,8 @@ class LineReaderTest {
             "name",
             "\"secret\", \"version\": \"0\"",
             "version 0",
-            "\"secret\", \"version\": null", "version is null",
+            "\"secret\", \"version\": null",
+            "version is null",
             "\"secret",
             "ends in the middle")
         .forEach((value, cause) ->

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.lang.classfile.instruction.InvokeInstruction;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.Loading;
@@ -18,6 +17,7 @@ import dev.rangefence.load.ReadBack;
 import dev.rangefence.load.Versions;
 import dev.rangefence.mutation.Mutant;
 import dev.rangefence.testkit.SimWorld;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
