@@ -51,6 +51,10 @@ Now 128 bits of each key's hash and the line's number go into up to 256 temporar
 
 `ExportIT` holds an export at its first line with a full pipe, on both stores, and deletes and adds keys meanwhile. `OvertakenImportIT` has the old export and the other cluster's version.
 `WithoutMissingIT` used to require that a piped export goes on past a group that is lost meanwhile. Its two halves were then of two instants, so it now requires a failure, and the same keys from the next run.
+With the old export, `ExportIT` found 96 of its 100 keys on each store.
+
+By hand, once on each store: the view's holder was killed during an export of 40,000 keys and 153 MB, with two values of 16 MiB, and four keys were deleted. The file started over, and was exact. A pipe that rested for 70 s ended whole.
+No test in the suite covers a file that starts over.
 
 ## What an independent test found
 
