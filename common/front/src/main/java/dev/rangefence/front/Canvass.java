@@ -3,8 +3,8 @@ package dev.rangefence.front;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
+import dev.rangefence.front.Candidate.Answer;
 import dev.rangefence.postgres.Primary;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
 
 /**
@@ -25,76 +24,49 @@ final class Canvass {
   /** How long a round waits for further hosts once a primary has answered. */
   private static final long PATIENCE_MILLIS = 250;
 
-  /**
-   * @param primary what the host has last said that it is, or null for a standby or nothing yet
-   * @param failure why the latest login gave no answer
-   */
-  private record Answer(@Nullable Identity primary, @Nullable SQLException failure) {
-    boolean isPrimaryNow() {
-      return primary != null && failure == null;
-    }
-  }
-
-  private static final class Host {
-    private final String name;
-    private final Primary.Login login;
-    private volatile Answer answer = new Answer(null, null);
-    private CompletableFuture<Void> asking = CompletableFuture.completedFuture(null);
-
-    Host(String name, Primary.Login login) {
-      this.name = name;
-      this.login = login;
-    }
-
-    void ask() {
-      asking =
-          CompletableFuture.runAsync(
-              this::logIn, task -> Thread.ofVirtual().name("front-login").start(task));
-    }
-
-    private void logIn() {
-      try (Connection connection = login.open()) {
-        answer = new Answer(Identity.ofPrimary(connection).orElse(null), null);
-      } catch (SQLException e) {
-        answer = new Answer(answer.primary(), e);
-      }
-    }
-  }
-
-  private final List<Host> hosts = new ArrayList<>();
+  private final List<Candidate> hosts = new ArrayList<>();
 
   Canvass(Map<String, Primary.Login> logins) {
-    logins.forEach((name, login) -> hosts.add(new Host(name, login)));
+    logins.forEach((name, login) -> hosts.add(new Candidate(name, login)));
   }
 
   /** The only primary, which has said so since this call began. */
   Identity solePrimary() throws SQLException {
-    List<Host> answered = askAll();
+    List<Candidate> answered = askAll();
     // A late answer counts against another primary, but proves nothing for its own.
-    Map<Identity, Host> primaries = new LinkedHashMap<>();
-    for (Host host : Stream.concat(answered.stream(), hosts.stream()).toList()) {
-      Answer answer = host.answer;
+    Map<Identity, Candidate> primaries = new LinkedHashMap<>();
+    for (Candidate host : Stream.concat(answered.stream(), hosts.stream()).toList()) {
+      Answer answer = host.answer();
       if (answer.failure() == null && answer.primary() != null) {
         primaries.putIfAbsent(answer.primary(), host);
       }
     }
     if (primaries.size() > 1) {
       throw unavailable(
-          primaries.values().stream().map(host -> host.name).collect(joining(" and "))
+          primaries.values().stream().map(host -> host.name()).collect(joining(" and "))
               + " each answer as the primary, so stop the former one");
     }
-    Map.Entry<Identity, Host> sole =
+    Map.Entry<Identity, Candidate> sole =
         primaries.entrySet().stream()
             .filter(found -> answered.contains(found.getValue()))
             .findFirst()
             .orElseThrow(this::noPrimary);
     // A successor that is slow, cut off or restarting still has commits that this one lacks.
-    for (Host other : hosts) {
-      Identity last = other.answer.primary();
+    for (Candidate other : hosts) {
+      Answer answer = other.answer();
+      if (answer.isRefusal() && answer.failure() != null) {
+        throw unavailable(
+            "%s may be a primary too, and refuses a login: %s"
+                .formatted(other.name(), Session.describe(answer.failure())));
+      }
+      Identity last = answer.primary();
       if (last != null && last.timeline() > sole.getKey().timeline()) {
         throw unavailable(
-            "%s answers as the primary, but %s was promoted after it and does not answer"
-                .formatted(sole.getValue().name, other.name));
+            """
+            %s answers as the primary, but %s was promoted after it and does not answer: \
+            make that a standby again, or take it out of the address\
+            """
+                .formatted(sole.getValue().name(), other.name()));
       }
     }
     return sole.getKey();
@@ -104,29 +76,33 @@ final class Canvass {
    * Returns the hosts that have answered. One that still owes an answer is not asked, so a silent
    * standby delays one round in each timeout of its login.
    */
-  private List<Host> askAll() {
-    List<Host> asked = hosts.stream().filter(host -> host.asking.isDone()).toList();
-    asked.forEach(Host::ask);
-    CompletableFuture<Void> all =
-        CompletableFuture.allOf(
-            asked.stream().map(host -> host.asking).toArray(CompletableFuture[]::new));
-    for (Host host : asked) {
-      var _ =
-          host.asking.thenRun(() -> {
-            if (host.answer.isPrimaryNow()) {
-              var _ = all.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS);
-            }
-          });
-    }
-    all.join();
-    return asked.stream().filter(host -> host.asking.isDone()).toList();
+  private List<Candidate> askAll() {
+    List<Candidate> asked = hosts.stream().filter(host -> !host.owesAnAnswer()).toList();
+    CompletableFuture<Void> enough = new CompletableFuture<>();
+    CompletableFuture<?>[] answers =
+        asked.stream()
+            .map(host ->
+                host.ask()
+                    .thenRun(() -> {
+                      if (host.answer().isPrimaryNow()) {
+                        var _ = enough.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS);
+                      }
+                    }))
+            .toArray(CompletableFuture[]::new);
+    CompletableFuture.anyOf(enough, CompletableFuture.allOf(answers)).join();
+    return asked.stream().filter(host -> !host.owesAnAnswer()).toList();
+  }
+
+  void close() {
+    hosts.forEach(Candidate::close);
   }
 
   private SQLException noPrimary() {
     return hosts.stream()
-        .map(host -> host.answer.failure())
+        .map(host -> host.answer().failure())
         .filter(Objects::nonNull)
         .findFirst()
+        .map(failure -> unavailable(Session.describe(failure)))
         .orElseGet(() -> unavailable("each host is a standby, or is slow to answer"));
   }
 

@@ -25,7 +25,7 @@ import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
 
-/** A cache server's six connections to the fronted database: lease, relay, and four for reads. */
+/** A cache server's connections to the fronted database: lease, canvass, relay, four for reads. */
 public final class FrontedDatabase implements FrontedStore {
   private final DataSource source;
   private final SolePrimary primary;
@@ -175,6 +175,7 @@ public final class FrontedDatabase implements FrontedStore {
     stopRelay();
     readers.close();
     leaseThread.execute(leaseSession::close);
+    leaseThread.execute(primary::close);
     leaseThread.shutdown();
   }
 }

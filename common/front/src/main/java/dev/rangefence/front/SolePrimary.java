@@ -143,6 +143,10 @@ final class SolePrimary {
     }
   }
 
+  synchronized void close() {
+    canvass.close();
+  }
+
   private static SQLException moved() {
     return Canvass.unavailable("the address now leads to another primary");
   }

@@ -158,6 +158,52 @@ final class FormerPrimariesTest extends Stage {
     assertThat(standing().generation()).isNotZero();
   }
 
+  /** It stands for any refusal, such as that of a server with no free connection. */
+  private void refuseLogins(LocalPostgres at) {
+    at.sql("alter database " + databaseName + " connection limit 0");
+  }
+
+  @Test
+  void aPrimaryThatRefusesLoginsStillGivesLeases() {
+    warmUp(server.port(), standby.port());
+    refuseLogins(server);
+    pass(FrontedStore.TERM);
+    assertThat(standing().generation()).isNotZero();
+  }
+
+  @Test
+  void aSuccessorThatRefusesLoginsIsNoticed() throws Exception {
+    warmUp(server.port(), standby.port());
+    promoteAndRevoke();
+    refuseLogins(standby);
+    assertThatThrownBy(this::standing).hasMessageContaining("each answer as the primary");
+    cache = serverAt(server.port(), standby.port());
+    assertThatThrownBy(this::standing).hasMessageContaining("may be a primary too");
+  }
+
+  @Test
+  void aNameThatMovesToASuccessorThatRefusesLoginsIsNoticed() throws Exception {
+    warmUp(name.port());
+    promoteAndRevoke();
+    refuseLogins(standby);
+    name.moveTo(standby.port());
+    assertThatThrownBy(this::standing).hasMessageContaining("too many connections");
+    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("too many connections");
+  }
+
+  @Test
+  void readsReturnOnceADrillsHostIsAStandbyAgainThoughTransactionsAreSerializable()
+      throws Exception {
+    name.moveTo(standby.port());
+    warmUp(server.port(), name.port());
+    promoteAndRevoke();
+    assertThatThrownBy(this::standing).hasMessageContaining("each answer as the primary");
+    standby.close();
+    server.backUpTo(folder.resolve(databaseName + "again"), true);
+    keep(start(databaseName + "again", 1, "default_transaction_isolation=serializable"));
+    assertThat(standing().generation()).isNotZero();
+  }
+
   @Test
   void twoNamesOfOnePrimaryAreOnePrimary() {
     warmUp(server.port(), name.port());
