@@ -1,0 +1,37 @@
+# Fronted reads stayed with a former primary
+
+Status: fixed. Tests: `FormerPrimariesTest`, the episode `thawed-primary` of `verify front`, and `model/front-primaries.pml`.
+
+An independent test promoted a standby, left the former primary running, and revoked a grant on the new one. The cache servers served the grant for as long as the test looked, and their health said "up".
+They never reopened a session that worked, and a former primary renews leases as well as any. The manual assumed "one primary at a time", which is just what a fail-over does not ensure.
+
+An open session cannot learn that it has been replaced. Only a new connection follows a name, and only another host can say that it was promoted. So a lease now needs a fresh login at each host (F14).
+
+## Options
+
+| Option | |
+|---|---|
+| End only the lease | A prototype stayed stale, since misses came from the same former primary. |
+| Fail misses once the lease's request has failed | A frozen primary holds up that request too. When it thaws, the readers may be answered first. So each miss is judged when it returns, by the age of the proof. |
+| Each server logs in for each lease | Right, but a hundred servers make 250 logins a second at each host. |
+| Only the relay logs in | With no relay, or a paused one, the others need a second rule, and the relay's word needs an age that no clock of the database gives. Not built. |
+| Record the login in a sequence | Every database would need a superuser's `front setup` first, and a read-only one could not set it. Not built. |
+| **Servers show their logins in `application_name`** | Chosen. There are no roles and no new objects. A login that was not shown at a server's last look began after that look, so its own clock dates it. Whoever finds none logs in. |
+
+The price of sharing is that a lease counts from the previous request, about 400 ms earlier. So a database that stalls ends the hits that much sooner.
+
+FIGURES
+
+## What the independent test found in the first version
+
+| Finding | What became of it |
+|---|---|
+| A successor with no free connection passed for no primary, and reads were stale with no end. | A refusal by a running server now fails the canvass, unless the host can be asked in another way. |
+| A lone primary with no free connection failed every read. | Each host's last login is kept. Asking over it would prove nothing about a name that moves, and "our server is full too" is likely at both ends of a fail-over. But a request to cancel takes a new connection and no login, so if it reaches the kept session, the name still leads there. |
+| A standby whose transactions are serializable by default refused the question, so a drill's host never counted as a standby again. | The session sets read committed. |
+| With 300 ms each way to the successor, reads were stale for 1.9 s. | Stated as an assumption. A slow host looks like a dead one until it answers, and a dead standby must not stop reads. |
+
+## What stays
+
+A name that moves to a copy that was already running is followed within 2 s, where before it might never be. That copy's commits in those 2 s may go unseen, since nothing tells it of the move (`CrashesTest`).
+It could stay "closing" until a relay sits there. Then every commit to a fronted table would take 2.3 s in every clone that has no cluster, for good, and a clone with a cluster of its own would still not wait. We did not build that.
