@@ -17,7 +17,7 @@ final class Candidate {
    * @param primary what the host has last said that it is, or null for a standby or nothing yet
    * @param failure why the latest question got no answer
    */
-  record Answer(@Nullable Identity primary, @Nullable SQLException failure) {
+  record Answer(@Nullable PrimaryRun primary, @Nullable SQLException failure) {
     boolean isPrimaryNow() {
       return primary != null && failure == null;
     }
@@ -73,7 +73,7 @@ final class Candidate {
         CompletableFuture.runAsync(
             () -> {
               try {
-                answer = new Answer(Identity.ofPrimary(reach()).orElse(null), null);
+                answer = new Answer(PrimaryRun.of(reach()).orElse(null), null);
               } catch (SQLException e) {
                 answer = new Answer(answer.primary(), e);
               }

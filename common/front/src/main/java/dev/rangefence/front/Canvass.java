@@ -31,10 +31,10 @@ final class Canvass {
   }
 
   /** The only primary, which has said so since this call began. */
-  Identity solePrimary() throws SQLException {
+  PrimaryRun solePrimary() throws SQLException {
     List<Candidate> answered = askAll();
     // A late answer counts against another primary, but proves nothing for its own.
-    Map<Identity, Candidate> primaries = new LinkedHashMap<>();
+    Map<PrimaryRun, Candidate> primaries = new LinkedHashMap<>();
     for (Candidate host : Stream.concat(answered.stream(), hosts.stream()).toList()) {
       Answer answer = host.answer();
       if (answer.failure() == null && answer.primary() != null) {
@@ -46,7 +46,7 @@ final class Canvass {
           primaries.values().stream().map(host -> host.name()).collect(joining(" and "))
               + " each answer as the primary, so stop the former one");
     }
-    Map.Entry<Identity, Candidate> sole =
+    Map.Entry<PrimaryRun, Candidate> sole =
         primaries.entrySet().stream()
             .filter(found -> answered.contains(found.getValue()))
             .findFirst()
@@ -59,7 +59,7 @@ final class Canvass {
             "%s may be a primary too, and refuses a login: %s"
                 .formatted(other.name(), Session.describe(answer.failure())));
       }
-      Identity last = answer.primary();
+      PrimaryRun last = answer.primary();
       if (last != null && last.timeline() > sole.getKey().timeline()) {
         throw unavailable(
             """

@@ -4,7 +4,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Clock;
-import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.postgres.Primary;
 import dev.rangefence.store.FrontedStore;
 import dev.rangefence.store.StoreUnavailable;
@@ -46,12 +45,8 @@ public final class FrontedDatabase implements FrontedStore {
    *
    * @param tls whether the database must be verified, unless its address says otherwise
    */
-  public FrontedDatabase(String url, boolean tls) {
-    this(url, tls, new StandbyWait(StandbyWait.USUAL_LIMIT));
-  }
-
-  FrontedDatabase(String url, boolean tls, StandbyWait standbyWait) {
-    this(url, tls, standbyWait, SystemClock.INSTANCE);
+  public FrontedDatabase(String url, boolean tls, Clock clock) {
+    this(url, tls, new StandbyWait(StandbyWait.USUAL_LIMIT), clock);
   }
 
   FrontedDatabase(String url, boolean tls, StandbyWait standbyWait, Clock clock) {

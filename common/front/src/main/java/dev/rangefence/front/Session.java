@@ -29,7 +29,7 @@ final class Session implements AutoCloseable {
   private final DataSource source;
   private final boolean checksSchemas;
   private @Nullable Connection connection;
-  private @Nullable Identity identity;
+  private @Nullable PrimaryRun primaryRun;
 
   /** A session of the fronting role. Each connection first checks the schemas. */
   Session(DataSource source) {
@@ -76,9 +76,9 @@ final class Session implements AutoCloseable {
   }
 
   /** The primary that the connection has reached. */
-  Identity identity() throws SQLException {
+  PrimaryRun primaryRun() throws SQLException {
     connection();
-    return requireNonNull(identity);
+    return requireNonNull(primaryRun);
   }
 
   private Connection connection() throws SQLException {
@@ -90,8 +90,8 @@ final class Session implements AutoCloseable {
         // Below the usual deadlock_timeout, so that this session gives way and no migration does.
         run("set lock_timeout = '500ms'; set statement_timeout = '8s'");
         run("set exit_on_error = off"); // Our functions catch errors of their own.
-        identity =
-            Identity.ofPrimary(open).orElseThrow(() -> Canvass.unavailable("it is a standby"));
+        primaryRun =
+            PrimaryRun.of(open).orElseThrow(() -> Canvass.unavailable("it is a standby"));
         if (checksSchemas) {
           Schemas.check(this);
         }

@@ -41,7 +41,7 @@ final class SolePrimary {
       """;
 
   /** What was so at some time after a reading of both clocks, since a suspension stops one. */
-  private record Seen(Identity primary, long nanos, long wallMillis) {}
+  private record Seen(PrimaryRun primary, long nanos, long wallMillis) {}
 
   private final Canvass canvass;
   private final Clock clock;
@@ -72,7 +72,7 @@ final class SolePrimary {
     }
     Seen before = lastLook;
     Set<String> known = lastShown;
-    Seen now = now(session.identity());
+    Seen now = now(session.primaryRun());
     List<String> shown =
         session.query(
             SHOWN,
@@ -123,14 +123,14 @@ final class SolePrimary {
   void leaveFormer(Session session) throws SQLException {
     Seen seen = sole;
     if (seen != null
-        && !seen.primary().equals(session.identity())
+        && !seen.primary().equals(session.primaryRun())
         && age(seen).compareTo(FrontedStore.USABLE_TERM) < 0) {
       throw moved();
     }
   }
 
   private synchronized void canvass(Session session) throws SQLException {
-    Seen began = now(session.identity());
+    Seen began = now(session.primaryRun());
     Seen found = null;
     try {
       found = new Seen(canvass.solePrimary(), began.nanos(), began.wallMillis());
@@ -151,13 +151,13 @@ final class SolePrimary {
     return Canvass.unavailable("the address now leads to another primary");
   }
 
-  private Seen now(Identity primary) {
+  private Seen now(PrimaryRun primary) {
     return new Seen(primary, clock.nanos(), clock.wallMillis());
   }
 
   private boolean holds(@Nullable Seen seen, Session session, Duration limit) throws SQLException {
     return seen != null
-        && seen.primary().equals(session.identity())
+        && seen.primary().equals(session.primaryRun())
         && age(seen).compareTo(limit) < 0;
   }
 

@@ -84,7 +84,7 @@ final class CrashesTest extends Stage {
 
   @Test
   void aCopyOfAnOpenDatabaseHasAnotherGeneration() throws Exception {
-    FrontedDatabase copy = keep(new FrontedDatabase(restoreCopy() + "owner", false));
+    FrontedDatabase copy = keep(serverOf(restoreCopy() + "owner"));
     assertThat(copy.fill(Key.of("sql/acl/1")).join().generation())
         .isNotEqualTo(standing().generation());
     assertThat(copy.lease(CLUSTER).join().generation()).isNotEqualTo(standing().generation());
@@ -95,7 +95,7 @@ final class CrashesTest extends Stage {
     server.backUpTo(folder.resolve("standby"), true);
     try (LocalPostgres standby = start("standby", 1, server.asPrimary())) {
       String there = url("").replace(":" + server.port(), ":" + standby.port());
-      FrontedDatabase early = keep(new FrontedDatabase(there + "owner", false));
+      FrontedDatabase early = keep(serverOf(there + "owner"));
       assertThatThrownBy(() -> early.fill(Key.of("sql/acl/1")).join())
           .hasMessageContaining("standby");
       standby.promote();

@@ -53,7 +53,6 @@ final class FormerPrimariesTest extends Stage {
         new FrontedDatabase(
             url("owner").replace("127.0.0.1:" + server.port(), hosts),
             false,
-            new StandbyWait(StandbyWait.USUAL_LIMIT),
             held));
   }
 

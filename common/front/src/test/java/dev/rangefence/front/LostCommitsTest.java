@@ -3,6 +3,7 @@ package dev.rangefence.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Key;
+import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.store.FrontedStore.Filled;
 import java.io.IOException;
@@ -72,7 +73,7 @@ final class LostCommitsTest extends Stage {
         assertThat(probes()).isEqualTo(before + 1);
 
         first =
-            keep(new FrontedDatabase(url("owner"), false, new StandbyWait(Duration.ofHours(1))))
+            keep(new FrontedDatabase(url("owner"), false, new StandbyWait(Duration.ofHours(1)), SystemClock.INSTANCE))
                 .fill(Key.of("sql/acl/1"));
         while (!first.isDone() && probes() < before + 4) {
           superuser.run("select pg_sleep(0.005)");

@@ -23,7 +23,7 @@ final class PlainCache implements FrontedStore.Owners, AutoCloseable {
   private int hits;
 
   PlainCache(String url) {
-    database = new FrontedDatabase(url, false);
+    database = Stage.serverOf(url);
     database.relayTo(this);
   }
 

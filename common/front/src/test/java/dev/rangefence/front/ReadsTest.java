@@ -217,7 +217,7 @@ final class ReadsTest extends Stage {
         "options=-c%20exit_on_error=on"
       })
   void noSettingInTheAddressShowsAReloadedTableEmpty(String setting) throws Exception {
-    cache = keep(new FrontedDatabase(url("owner") + "&" + setting, false));
+    cache = keep(serverOf(url("owner") + "&" + setting));
     String before = read("acl/1");
     hold(1);
     var values = together("acl/1");
@@ -265,8 +265,8 @@ final class ReadsTest extends Stage {
         new ServerSocket(ports.port(1), 50, InetAddress.getLoopbackAddress())) {
       cache =
           keep(
-              new FrontedDatabase(
-                  "jdbc:postgresql://127.0.0.1:" + ports.port(1) + "/app?user=owner", false));
+              serverOf(
+                  "jdbc:postgresql://127.0.0.1:" + ports.port(1) + "/app?user=owner"));
       var lease = cache.lease(CLUSTER);
       silent.accept().close();
       assertThatThrownBy(lease::join).hasMessageContaining("unavailable");

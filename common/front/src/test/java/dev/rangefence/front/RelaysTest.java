@@ -43,7 +43,7 @@ final class RelaysTest extends Stage {
 
   private @Nullable String relayBeside(Optional<String> rivalsTrouble) throws InterruptedException {
     Rival rival = new Rival(rivalsTrouble, new CountDownLatch(7));
-    keep(new FrontedDatabase(url("owner"), false)).relayTo(rival);
+    keep(serverOf(url("owner"))).relayTo(rival);
     rival.passes().await();
     return admin.status().relay();
   }

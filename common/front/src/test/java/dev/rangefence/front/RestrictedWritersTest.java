@@ -113,7 +113,7 @@ final class RestrictedWritersTest extends Stage {
     slowDownTheLog();
     superuser.run("alter database " + databaseName + " set default_transaction_read_only = on");
     owner.run("begin; create table other()");
-    Filled filled = keep(new FrontedDatabase(url("owner"), false)).fill(Key.of("sql/acl/1")).join();
+    Filled filled = keep(serverOf(url("owner"))).fill(Key.of("sql/acl/1")).join();
     assertThat(filled.value().toUtf8()).contains("alice");
     assertThat(filled.replicated()).isLessThanOrEqualTo(position("flush"));
   }

@@ -63,7 +63,7 @@ final class SchemasTest extends Stage {
   @Test
   void aSuperuserNeitherCallsTheOwnersSchemaNorFrontsItsTables() {
     FrontAdmin mighty = keep(new FrontAdmin(url("rangefence")));
-    FrontedDatabase server = keep(new FrontedDatabase(url("rangefence"), false));
+    FrontedDatabase server = keep(serverOf(url("rangefence")));
 
     assertThatThrownBy(mighty::status).hasMessageContaining("log in as owner");
     assertThatThrownBy(server.lease(CLUSTER)::join).hasMessageContaining("log in as owner");

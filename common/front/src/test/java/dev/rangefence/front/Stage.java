@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.postgres.Primary;
@@ -146,6 +147,10 @@ abstract class Stage implements FrontedStore.Owners {
     return "jdbc:postgresql://127.0.0.1:" + server.port() + "/" + databaseName + "?user=" + user;
   }
 
+  static FrontedDatabase serverOf(String url) {
+    return new FrontedDatabase(url, false, SystemClock.INSTANCE);
+  }
+
   final <T extends AutoCloseable> T keep(T closeable) {
     opened.add(closeable);
     return closeable;
@@ -233,7 +238,7 @@ abstract class Stage implements FrontedStore.Owners {
     server.sql("create database " + databaseName + " owner owner encoding UTF8 template template0");
     owner = login("owner");
     superuser = login("rangefence");
-    cache = keep(new FrontedDatabase(url("owner"), false));
+    cache = keep(serverOf(url("owner")));
   }
 
   final void relayUntilDropOf(String key) throws Exception {

@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param timeline it rises with each promotion
  */
-record Identity(String run, long timeline) {
+record PrimaryRun(String run, long timeline) {
   private static final String QUERY =
       """
       select pg_catalog.concat_ws(' ', extract(epoch from pg_catalog.pg_postmaster_start_time()), d.oid),
@@ -21,11 +21,11 @@ record Identity(String run, long timeline) {
       """;
 
   /** Empty at a standby. */
-  static Optional<Identity> ofPrimary(Connection connection) throws SQLException {
+  static Optional<PrimaryRun> of(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet row = statement.executeQuery(QUERY)) {
       return row.next()
-          ? Optional.of(new Identity(row.getString(1), Long.parseLong(row.getString(2), 0, 8, 16)))
+          ? Optional.of(new PrimaryRun(row.getString(1), Long.parseLong(row.getString(2), 0, 8, 16)))
           : Optional.empty();
     }
   }
