@@ -25,7 +25,8 @@ record PrimaryRun(String run, long timeline) {
     try (Statement statement = connection.createStatement();
         ResultSet row = statement.executeQuery(QUERY)) {
       return row.next()
-          ? Optional.of(new PrimaryRun(row.getString(1), Long.parseLong(row.getString(2), 0, 8, 16)))
+          ? Optional.of(
+              new PrimaryRun(row.getString(1), Long.parseLong(row.getString(2), 0, 8, 16)))
           : Optional.empty();
     }
   }

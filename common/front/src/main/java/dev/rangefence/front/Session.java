@@ -90,8 +90,7 @@ final class Session implements AutoCloseable {
         // Below the usual deadlock_timeout, so that this session gives way and no migration does.
         run("set lock_timeout = '500ms'; set statement_timeout = '8s'");
         run("set exit_on_error = off"); // Our functions catch errors of their own.
-        primaryRun =
-            PrimaryRun.of(open).orElseThrow(() -> Canvass.unavailable("it is a standby"));
+        primaryRun = PrimaryRun.of(open).orElseThrow(() -> Canvass.unavailable("it is a standby"));
         if (checksSchemas) {
           Schemas.check(this);
         }

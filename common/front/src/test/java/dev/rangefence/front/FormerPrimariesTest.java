@@ -51,9 +51,7 @@ final class FormerPrimariesTest extends Stage {
         };
     return keep(
         new FrontedDatabase(
-            url("owner").replace("127.0.0.1:" + server.port(), hosts),
-            false,
-            held));
+            url("owner").replace("127.0.0.1:" + server.port(), hosts), false, held));
   }
 
   /** Each of its sessions is then with the present primary. */

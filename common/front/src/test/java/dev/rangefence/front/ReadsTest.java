@@ -263,10 +263,7 @@ final class ReadsTest extends Stage {
   void aReadFailsAtOnceWhileTheDatabaseIsOutOfReach() throws Exception {
     try (ServerSocket silent =
         new ServerSocket(ports.port(1), 50, InetAddress.getLoopbackAddress())) {
-      cache =
-          keep(
-              serverOf(
-                  "jdbc:postgresql://127.0.0.1:" + ports.port(1) + "/app?user=owner"));
+      cache = keep(serverOf("jdbc:postgresql://127.0.0.1:" + ports.port(1) + "/app?user=owner"));
       var lease = cache.lease(CLUSTER);
       silent.accept().close();
       assertThatThrownBy(lease::join).hasMessageContaining("unavailable");

@@ -87,7 +87,9 @@ public final class CacheCommand extends MemberCommand {
 
   private @Nullable FrontedStore front(Host host) {
     try {
-      return frontUrl == null ? null : new FrontedDatabase(frontUrl, host.security().enabled(), host.loop().clock());
+      return frontUrl == null
+          ? null
+          : new FrontedDatabase(frontUrl, host.security().enabled(), host.loop().clock());
     } catch (UnfitDatabaseException e) {
       throw new StartupException("--front: " + e.getMessage(), e);
     }
