@@ -20,7 +20,7 @@ An open session cannot learn that it has been replaced. Only a new connection fo
 
 The price of sharing is that a lease counts from the previous request, about 400 ms earlier. So a database that stalls ends the hits that much sooner.
 
-FIGURES
+With the clock held, twenty servers make about one login for each round of renewals, in place of twenty.
 
 ## What the independent test found in the first version
 

@@ -6,7 +6,7 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.front.FrontedDatabase;
 import dev.rangefence.launcher.Converters;
 import dev.rangefence.launcher.StoreAddress;
-import dev.rangefence.node.Host;
+import dev.rangefence.node.NodeHost;
 import dev.rangefence.node.StartupException;
 import dev.rangefence.postgres.UnfitDatabaseException;
 import dev.rangefence.store.FrontedStore;
@@ -85,7 +85,7 @@ public final class CacheCommand extends MemberCommand {
     };
   }
 
-  private @Nullable FrontedStore front(Host host) {
+  private @Nullable FrontedStore front(NodeHost host) {
     try {
       return frontUrl == null
           ? null
