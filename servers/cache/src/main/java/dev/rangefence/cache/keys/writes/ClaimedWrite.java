@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>it claims the keys that it changes or checks, and the prefixes that it checks (B2);
  *   <li>its {@link Checks} are decided (C7, B3);
+ *   <li>its client shows that it has outlived the writes that it would replace (C14);
  *   <li>new read leases on its keys are blocked and the existing ones recalled, while hits go on
  *       (R2);
  *   <li>it lets slow readers go first that have asked for a pause (S5);
- *   <li>its client shows that it has outlived the writes that it would replace (C14);
  *   <li>a {@link Commit} marks all its keys and takes it to storage (C4, B1).
  * </ol>
  *
@@ -160,6 +160,19 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
       write.reply(committedAs(Version.ABSENT));
       release();
     } else {
+      awaitProof();
+    }
+  }
+
+  /** Before the recalls and the readers' pauses, so that a roll call's time costs them nothing. */
+  private void awaitProof() {
+    if (!mayGoOn()) {
+      return;
+    }
+    Lineup lineup = attendance.isProven() ? null : new Lineup(this, parts.store());
+    if (lineup != null && lineup.isEmpty()) {
+      awaitClient(lineup.writes(), this::awaitProof);
+    } else {
       recallLeases();
     }
   }
@@ -271,7 +284,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     }
     Lineup lineup = new Lineup(this, parts.store());
     if (lineup.isEmpty()) {
-      awaitClient(lineup.writes());
+      awaitClient(lineup.writes(), this::send); // The follower that was to carry it has left.
       return;
     }
     parts.partition().announce(changed); // C12: other threads find their entries until the marks.
@@ -283,7 +296,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   }
 
   /** Until its own client has answered a roll call, or that of a follower (C14). */
-  private void awaitClient(List<ClaimedWrite> line) {
+  private void awaitClient(List<ClaimedWrite> line, Runnable again) {
     boolean holdsOthersUp = claim.holdsOthersUp();
     if (attendance.isHopeless(holdsOthersUp)) {
       // From the back, or each would get the claim in turn, and look at all that are behind it.
@@ -294,7 +307,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
       }
     } else {
       write.noteProgress();
-      attendance.await(holdsOthersUp, line.size(), this::send);
+      attendance.await(holdsOthersUp, line.size(), again);
     }
   }
 
