@@ -49,7 +49,7 @@ public final class OwnOutcomesTest {
   @ParameterizedTest
   @CsvSource({
     "simulation.SimDatabaseStore, forbidsAny, Committed",
-    "cache.keys.writes.ClaimedWrite, hidesAPut, Committed",
+    "cache.keys.writes.Lineup, hidesAPut, Committed",
     "cache.keys.writes.Commit, mayBeAnothersFault, Refused"
   })
   void notSoWithAPlantedBug(String type, String method, String wrongOutcome) {

@@ -45,12 +45,16 @@ final class Lineup {
       Attendance attendance = next.attendance();
       boolean proven =
           place == 0 ? attendance.isProven() : attendance.mayFollow(oneLink, arrivedNanos);
-      // A full disk takes a delete, though it would have refused a put before it.
-      ends.set(place, proven && (puts || !hasPut));
+      ends.set(place, proven && !hidesAPut(hasPut, puts));
       hasPut |= puts;
       arrivedNanos = Rivals.later(arrivedNanos, write.arrivedNanos());
       writes.add(next);
     }
+  }
+
+  /** A full disk takes a delete, though it would have refused a put before it. */
+  private static boolean hidesAPut(boolean earlierOnesPut, boolean lastPuts) {
+    return earlierOnesPut && !lastPuts;
   }
 
   /** All that were looked at. */
