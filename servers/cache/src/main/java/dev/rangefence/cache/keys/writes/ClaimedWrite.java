@@ -74,6 +74,7 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   private final Attendance attendance;
   private boolean unsent = true;
   private boolean leasesBlocked;
+  private boolean wasCalled;
 
   ClaimedWrite(Parts parts, Writes writes, PendingWrite write, Tenure tenure) {
     Transaction transaction = write.transaction();
@@ -171,10 +172,21 @@ public final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     }
     Lineup lineup = attendance.isProven() ? null : new Lineup(this, parts.store());
     if (lineup != null && lineup.isEmpty()) {
+      wasCalled = true;
       awaitClient(lineup.writes(), this::awaitProof);
-    } else {
+    } else if (!wasCalled || !arrivesAgainAtAPause()) {
       recallLeases();
     }
+  }
+
+  /**
+   * A roll call takes as long as a reader's round, so the write would spoil the very round for
+   * which a pause has since been asked (S5).
+   */
+  private boolean arrivesAgainAtAPause() {
+    wasCalled = false;
+    return !write.isLastTry()
+        && parts.pauses().holds(write.transaction(), Stage.ARRIVED, parts.loop(), this::awaitProof);
   }
 
   @Override
