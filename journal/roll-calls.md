@@ -31,7 +31,7 @@ Any exact rule must refuse the doubtful write or delay its successors for a roun
 
 ## What it costs
 
-Three runs of each, in turns, on an idle machine with 32 cores: three storage nodes, three cache servers and 32 clients on loopback, with plain puts of 100 bytes. No write failed. The runs predate the fix for long queues below.
+Three runs of each, in turns, on an idle machine with 32 cores: three storage nodes, three cache servers and 32 clients on loopback, with plain puts of 100 bytes. No write failed. The runs predate the fixes for long queues and for pauses below.
 
 | | Before | With roll calls |
 |---|---|---|
@@ -51,7 +51,21 @@ The last row's median fell by 5%, which is inside the runs' spread. Loopback hid
 | 6,000 queued writes of a dead client held the loop for 0.6 s, as each looked at all behind it | They are refused in one go |
 | A distant put still delays near deletes and conditional writes, which cannot carry it: from 6 ms to 52 at 150 ms away, and to 209 at 600 ms. Beyond 500 ms it is refused while they go on, and 1 of 7 never committed | Open, with a test that is expected to fail. More patience would only move the cost to the revocations |
 
+## Roll calls spoiled readers' pauses
+
+`FanOutTest` failed: 300 clients read keys that change 400 times a second, and the queue after a stall of 50 ms no longer drained. Since [that story depends on its seed](bugs/two-tests-passed-by-their-seed.md), we counted the seeds in which the queue lasts for over a second. Each step includes those above it.
+
+| | The queue lasts in |
+|---|---|
+| No roll calls | 2 of 64 |
+| The roll call is awaited last, just before storage | 8 of 24 |
+| It is awaited before the recalls | 2 of 24 |
+| A write that has waited meets the pauses again | 3 of 32 |
+| A write that a pause holds gets its roll call meanwhile, and counts from when it came off its link | 2 of 64 |
+
+Our first guess was the two further messages for each write, but they are still sent. A roll call takes as long as a reader's round, so writes that a pause had let go landed in the very round that the next pause was to protect.
+
 ## What we hoped to delete
 
 The ping before a write on a slow link is gone, and with it the refusals at round trips of over 1.35 s. But `AbandonedWrites` and the deadline stay. They order the writes of a client that lives on after giving one up, and such a client answers roll calls.
-So this fix adds code, about 450 lines, where we had expected it to remove some.
+So this fix adds code, about 500 lines, where we had expected it to remove some.

@@ -248,16 +248,17 @@ public final class Shards {
           onReply.accept(reply);
         };
     Shard shard = shards.get(numberOf(position));
+    long nowNanos = shared.clock().nanos();
     Runnable begin =
         () -> {
           Request.Write storable = StorableWrites.of(write, shared.ownership().clusterVersion());
           if (storable == null) {
             counted.accept(refusal(Refusal.DAMAGED));
           } else {
-            shard.writes().accept(storable, byLoader, client, counted);
+            shard.writes().accept(storable, byLoader, client, nowNanos, counted);
           }
         };
-    long rankNanos = sender.rankNanos(bytes, shared.clock().nanos());
+    long rankNanos = sender.rankNanos(bytes, nowNanos);
     Runnable accept =
         () -> {
           WriteWindow window = shard.writeWindowAt(position);
@@ -272,6 +273,8 @@ public final class Shards {
         () -> {
           if (!shared.pauses().holds(transaction, Stage.ARRIVED, shard.loop(), accept)) {
             shard.loop().execute(accept);
+          } else if (write.presence() != null && !transaction.unversionedKeys().isEmpty()) {
+            client.callAfter(nowNanos); // So that it can leave with the other held writes (C14).
           }
         };
     if (!byLoader && shared.fronting().isInDoubt(transaction)) {

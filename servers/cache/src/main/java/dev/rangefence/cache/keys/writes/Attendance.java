@@ -45,7 +45,7 @@ final class Attendance {
   /** For a write that queues, so that the answer comes while it waits anyway. */
   void callAhead() {
     if (!exposed.isEmpty()) {
-      client.callAfter(write.arrivedNanos());
+      client.callAfter(write.receivedNanos());
     }
   }
 
@@ -103,6 +103,6 @@ final class Attendance {
 
   /** The write goes to storage, or its client hears of a conflict, and may act on that. */
   void noteTurn(Collection<Key> changed) {
-    rivals.note(changed, client.id(), write.arrivedNanos());
+    rivals.note(changed, client.id(), write.receivedNanos());
   }
 }

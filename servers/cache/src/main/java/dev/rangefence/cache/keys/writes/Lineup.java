@@ -28,7 +28,7 @@ final class Lineup {
     long bytes = 0;
     boolean hasPut = false;
     boolean oneLink = true;
-    long arrivedNanos = first.pending().arrivedNanos();
+    long arrivedNanos = first.pending().receivedNanos();
     for (ClaimedWrite next = first; next != null; next = next.follower()) {
       PendingWrite write = next.pending();
       most = Math.min(most, write.largestCommit());
@@ -47,7 +47,7 @@ final class Lineup {
           place == 0 ? attendance.isProven() : attendance.mayFollow(oneLink, arrivedNanos);
       ends.set(place, proven && !hidesAPut(hasPut, puts));
       hasPut |= puts;
-      arrivedNanos = Rivals.later(arrivedNanos, write.arrivedNanos());
+      arrivedNanos = Rivals.later(arrivedNanos, write.receivedNanos());
       writes.add(next);
     }
   }

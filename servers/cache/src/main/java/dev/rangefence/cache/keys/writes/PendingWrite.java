@@ -26,6 +26,7 @@ final class PendingWrite {
   private final Request.Write request;
   private final boolean byLoader;
   private final Presence client;
+  private final long receivedNanos;
   private final Key anyKey;
   private final Consumer<Reply> onReply;
   private final Clock clock;
@@ -45,6 +46,7 @@ final class PendingWrite {
       Request.Write request,
       boolean byLoader,
       Presence client,
+      long receivedNanos,
       Consumer<Reply> onReply,
       Clock clock,
       Timeouts timeouts,
@@ -53,6 +55,7 @@ final class PendingWrite {
     this.request = request;
     this.byLoader = byLoader;
     this.client = client;
+    this.receivedNanos = receivedNanos;
     this.anyKey = request.transaction().anyKey();
     this.onReply = onReply;
     this.clock = clock;
@@ -121,8 +124,9 @@ final class PendingWrite {
     return request.presence() != null;
   }
 
-  long arrivedNanos() {
-    return arrivedNanos;
+  /** When it came off its link, before any wait for a pause or for room. */
+  long receivedNanos() {
+    return receivedNanos;
   }
 
   Key anyKey() {

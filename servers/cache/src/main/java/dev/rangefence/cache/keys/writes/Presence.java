@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /**
  * Until when the client of one link is known to have lived: it has sent back that reading of this
  * server's clock (C14). A roll call gets a later one. One is out at a time, for all the link's
- * writes. The public methods are for the link's loop, and the others for any thread.
+ * writes. News of the link comes on its loop, and the rest from any thread.
  */
 public final class Presence {
   /** As long as a dead reader's lease can hold a write up (R1). */
@@ -82,7 +82,7 @@ public final class Presence {
   }
 
   /** Has roll calls made until the client is known to have lived after this time. */
-  void callAfter(long nanos) {
+  public void callAfter(long nanos) {
     if (calledNanos - nanos <= 0) {
       loop.run(() -> want(nanos));
     }

@@ -59,12 +59,17 @@ public final class Writes {
   }
 
   public void accept(
-      Request.Write request, boolean byLoader, Presence client, Consumer<Reply> onReply) {
+      Request.Write request,
+      boolean byLoader,
+      Presence client,
+      long receivedNanos,
+      Consumer<Reply> onReply) {
     route(
         new PendingWrite(
             request,
             byLoader,
             client,
+            receivedNanos,
             onReply,
             loop.clock(),
             timeouts,
