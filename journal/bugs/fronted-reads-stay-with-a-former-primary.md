@@ -21,6 +21,7 @@ An open session cannot learn that it has been replaced. Only a new connection fo
 The price of sharing is that a lease counts from the previous request, about 400 ms earlier. So a database that stalls ends the hits that much sooner.
 
 With the clock held, twenty servers make about one login for each round of renewals, in place of twenty.
+In real time, a hundred lease loops in one process made 10.7, 10.3 and 10.1 logins a second for about 222 leases a second, over loopback with no TLS. That is what each server's own login every 10 s comes to. Slower logins overlap more, and so are shared less; we did not measure that.
 
 ## What the independent test found in the first version
 
