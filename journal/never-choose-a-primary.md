@@ -58,3 +58,10 @@ So a recovery still waits for a former primary that has one commit more than its
 - We thought that "unreachable" was all that an unadopted host needed. `PostgresIT` then reloaded a dump in place. While it loaded, the database was refused as incomplete, and that stale refusal hid the advice to adopt. A refusal now gives way to that advice, which also says if commits are missing.
 - `accept-loss` would have answered "the database lacks nothing" while a host awaited its adoption. It now exits with 3 and the advice.
 - Once a lease had lapsed, a read failed with "the key's range is not being served just now". It now names the controllers.
+- With empty controllers and an unadopted host, `recover` ran out of time without asking for the adoption. It now asks, and goes on by itself afterwards.
+- `controller-outage` then left 1 of 94 refused writes unknown. It ended at its deadline, and the client resends until then, so we take its last attempt to have been under way. Failing reads add load, which may have made that likelier.
+  A refused write is no longer resent in the last tenth of its time, or 100 ms at most. `DatabaseOutageTest` holds that case, and fails without the change.
+
+## What an independent test found
+
+By reading: the audit's check of late reads could pass with none, and now cannot. An adoption that is refused for missing commits stays on its host, which the manual now says.
