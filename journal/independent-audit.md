@@ -193,7 +193,7 @@ Where a row says that the old form fails, we ran it at e6b3871f. The other rows 
 
 | Change to a test since a955ac1f | Judgement |
 |---|---|
-| `TakeoverTest.mostOfADeadOwnersRangesGoToTheirBackups` asks who serves, and no longer what a server's map shows | Weaker, and the old form fails. All 21 ranges are served at 2.58 s, but the map shows 10 at the limit of 2.8 s, and all at 2.88 s. It is stricter in requiring that they are served |
+| `TakeoverTest.mostOfADeadOwnersRangesGoToTheirDeputies` asks who serves, and no longer what a server's map shows | Weaker, and the old form fails. All 21 ranges are served at 2.58 s, but the map shows 10 at the limit of 2.8 s, and all at 2.88 s. It is stricter in requiring that they are served |
 | `RetryWindowTest`: three cases give an overload 7 s to settle, for 5 or 6 s, and the fake server sheds | Loosened with the design, and the old times fail. Reads now wait out nearly their whole timeout before the surplus is refused promptly. The limits after that are the same |
 | Raft's `SnapshotTest.aSmallStateKeepsAShortLog` waits for a snapshot after each 3 MB | Weaker: it no longer bounds the log under a writer that does not wait. It is stricter on how often snapshots come ([since restored](a-bounded-log.md)) |
 | The client's `ReadLeasesTest` recalls a changing key once, for 20 times | Weaker on cost, and the old form fails, as the key regains its lease later. Its checks of freshness are the same |

@@ -28,7 +28,7 @@ So the table has the 13 steps that the server itself takes, each with the one st
 | Word | Stays for | The others became |
 |---|---|---|
 | position | A key's hash | *point*, in a log |
-| mark | What a write puts on its key | A group's *point*, a load's *banner*, a leader's *stake*, the *reservation key* |
+| mark | What a write puts on its key | A group's *point*, a database's commit *level*, a load's *banner*, a leader's *stake*, the *reservation key* |
 | claim | A write's place in line | A range's *deed*, a replica's *bid*, placement's `Inventory`, `ReservedPorts` |
 | backup | A copy of the data | An owner's *deputy* |
 
@@ -48,3 +48,8 @@ The cost is the same too. We ran `bench catalog --objects 50000 --rate 10000 --w
 | Query p99, ms | 4.8; 4.6; 4.5 | 8.8; 4.1; 3.8 |
 
 In the first run after, the machine waited 107 s for its host's cores, against 2 to 17 s in the others. Three runs of this spread could not show a change of under a tenth.
+
+## The names of tests
+
+About 240 names went on from the test before them, as in "nor does one that...", so a report of one failure said nothing. Each now has its own subject, and the journal cites the new names.
+We kept those whose "it" is the class under test.

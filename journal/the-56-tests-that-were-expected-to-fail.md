@@ -12,16 +12,16 @@ The gateway's old tests each named a gap in one of its guesses about resent writ
 | In 0.3.2 | Now |
 |---|---|
 | `LostRepliesTest.aBreakJustAfterAReplyIsRecognisedToo`, `RestartTest.norDoesOneWhoseReplyWasLostOnItsWay` | `aResentWriteUndoesNoRevocation` |
-| `LostRepliesTest.anotherGatewayRecognisesItToo` | `norDoesOneAtAnotherGateway` |
-| `LostRepliesTest.soDoesOneThatTakesTheOldConnectionToBeOpen` | `norOneWhoseFirstConnectionSeemsOpen` |
+| `LostRepliesTest.anotherGatewayRecognisesItToo` | `aWriteThatIsResentAtAnotherGatewayUndoesNoRevocation` |
+| `LostRepliesTest.soDoesOneThatTakesTheOldConnectionToBeOpen` | `aResentWriteWhoseFirstConnectionSeemsOpenUndoesNoRevocation` |
 | `LostRepliesTest.norDoesOneWhoseMultiArrivesAlone` | `norAResentTransaction` |
-| `LostRepliesTest.orToBegin`, `RepeatedResendsTest.evenIfItPausesBetweenTwoCommands` | `norASlowPipeline` |
-| `LostRepliesTest.howeverLongItIs` | `norALongPipeline` |
+| `LostRepliesTest.orToBegin`, `RepeatedResendsTest.evenIfItPausesBetweenTwoCommands` | `aResentSlowPipelineUndoesNoRevocation` |
+| `LostRepliesTest.howeverLongItIs` | `aResentLongPipelineUndoesNoRevocation` |
 | `ReconnectTest`: `aLostWatchCountsHoweverLateItsClientComesBack`, `aLostWatchCountsWhereverItsClientComesBackFrom` | `aTransactionThatLostItsWatchUndoesNoRevocation` |
-| `ReconnectTest.aLostWatchCountsThoughItsKeyIsWatchedAgain` | `norDoesOneThatWatchesItsKeyAgain` |
-| `ReconnectTest.soDoesOneWhoseClientThenTimedOutAgainAndUnwatched` | `norOneWhoseFailureWasLost` |
+| `ReconnectTest.aLostWatchCountsThoughItsKeyIsWatchedAgain` | `aTransactionThatWatchesItsKeyAgainUndoesNoRevocation` |
+| `ReconnectTest.soDoesOneWhoseClientThenTimedOutAgainAndUnwatched` | `aTransactionWhoseFailureWasLostUndoesNoRevocation` |
 | `ReconnectTest`: `soIsItIfTheGatewayHasNotHeardOfTheBreak`, `soIsItIfTheMultiCouldNotBeMarked`; `RestartTest.theRestOfACutTransactionIsRefusedHoweverLateItsEndComes` | `theRestOfACutTransactionIsNotAppliedAlone` |
-| `ReconnectTest`: `andAtAnotherGatewayIfItIsCutBetweenTwoCommands`, `orIsSlow`, `orIsTooLargeToBeReadAhead`, `orIsClosedHalfWay` | `norDoesItUndoARevocationAtAnotherGateway` |
+| `ReconnectTest`: `andAtAnotherGatewayIfItIsCutBetweenTwoCommands`, `orIsSlow`, `orIsTooLargeToBeReadAhead`, `orIsClosedHalfWay` | `theRestOfACutTransactionUndoesNoRevocationAtAnotherGateway` |
 | `TransactionsTest.aTransactionThatChangesNothingSaysSoWhereSpringLooks` | The same name |
 | `TransactionsTest.norThatOfAnyOtherNextUser` | `TransactionsTest.aFailedWatchLeavesThePoolsNextUserAlone` |
 | `HistoryTest.aRecoveryNoticesARollbackThoughEveryServerHasRestarted` | The same test, in `HistoryTest` |
@@ -32,9 +32,9 @@ The gateway's old tests each named a gap in one of its guesses about resent writ
 
 | Test | Change |
 |---|---|
-| `PromotionsTest.evenIfItIsInItsSuccessorsLife`, `RestoresTest.howeverManyRowsThatOneHas`, Raft's `AdmissionTest.norIfTheWallClockWasSetBackBetweenThem` | None in their bodies |
-| `RetryWindowTest`: `norDoesOneThatStaysColdForLonger`, `nearCapacityAStallCostsNoReadThatHasTime` | Moved to the client's `AdmissionTest`, with the same bodies |
-| `PromotionsTest.norOneWhoseStandbyHasYetToReplayMore` | It delays the replay where it paused it, looks three times, and also restarts the standby |
+| `PromotionsTest.aDatabaseWithNoRecordOfItsAdmissionsIsRefusedEvenInItsSuccessorsLife`, `RestoresTest.howeverManyRowsThatOneHas`, Raft's `AdmissionTest.abandonedDisksDoNotOutvoteTheirSuccessorThoughTheWallClockWasSetBack` | None in their bodies |
+| `RetryWindowTest`: `aServerThatStaysColdForLongerCostsNoRead`, `nearCapacityAStallCostsNoReadThatHasTime` | Moved to the client's `AdmissionTest`, with the same bodies |
+| `PromotionsTest.aRecoveryTakesNoPrimaryWhoseStandbyHasYetToReplayMore` | It delays the replay where it paused it, looks three times, and also restarts the standby |
 
 ## Fixed, and replaced by a test that passes (4)
 
@@ -60,14 +60,14 @@ In each, one of the gateway's guesses refused or held an innocent write:
 ## Were still marked in 0.4.0 (15)
 
 - `AdmissionTest.aCopyAtTheSameAddressAndASecondDiskThatGoesBackLoseNothing`
-- `PromotionsTest.alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed`
+- `PromotionsTest.aRecoveryTakesThePromotedHostThoughTheOtherHasAnUnconfirmedCommit`
 - `SnapshotTest.aGroupWhoseCopiesShareOldRotRefillsAReplica`
 - `ClusterTrackerTest.aSuccessorWhoseClocksAreAnHourBehindIsFollowedHoweverSoonItCame`
 - `LoopsTest.aLoopOfTheOlderKindOutlivesAFullHeap`
-- `OwnProcessTest`: `noMessageIsLeftToBeLinkedAtItsFirstUse`, `norIsALibrarysInitializerLeftForTheFirstCall`
-- `FallbackTest`: `aRangeTakesAnyNumberOfWritesWithNoController`, `aMoveThatWasSplitAndHalfRecordedFallsBackToo`, `soDoesOneThatTheNextLeaderCanGrantToNobody`
+- `OwnProcessTest`: `noMessageIsLeftToBeLinkedAtItsFirstUse`, `noLibrarysInitializerIsLeftForTheFirstCall`
+- `FallbackTest`: `aRangeTakesAnyNumberOfWritesWithNoController`, `aMoveThatWasSplitAndHalfRecordedFallsBackToo`, `aReleasedRangeFallsBackIfTheNextLeaderCanGrantItToNobody`
 - `TakeoverTest.hitsGoOnWithNoControllerWhileStorageTakesMostOfASecond`
 - `MemoryTest.stalledReadersOfManyValuesKeepNobodyFromReadingLargeOnes`
 - `TransactionsTest.norDoesOneThatComesFromElsewhere`
-- `FanOutTest.theyDoSoTooIfThatKeyIsWrittenOnceASecond`
-- `SnapshotStoriesTest.soArePagesOfATagWithManyDeletedKeys`
+- `FanOutTest.leasesRelieveTheOwnerOfACrowdsKeyThatIsWrittenOnceASecond`
+- `SnapshotStoriesTest.aDeadOwnersPagesOfATagWithManyDeletedKeysAreASnapshotLongBeforeItsLeaseEnds`

@@ -25,8 +25,8 @@ byte inBackup[2], backupLife;
 byte faults, writes;
 
 /* ---- Controller ---- */
-byte admitted = 1, admittedLineage, markLife;
-byte mark[2];
+byte admitted = 1, admittedLineage, levelLife;
+byte level[2];
 byte ruling = 1;
 bool refused;
 bool answered[2];
@@ -44,9 +44,9 @@ bool gone[2];                 /* it lacks the server's write in flight */
 bool stale[2];                /* it lacks a value in the server's cache */
 
 #ifdef BUG_ANY_LATER_LIFE_TRUSTED
-#define lacking (life < markLife || (life == markLife && (visible[0] < mark[0] || visible[1] < mark[1])))
+#define lacking (life < levelLife || (life == levelLife && (visible[0] < level[0] || visible[1] < level[1])))
 #else
-#define lacking (life < markLife || visible[0] < mark[0] || visible[1] < mark[1])  /* H3 */
+#define lacking (life < levelLife || visible[0] < level[0] || visible[1] < level[1])  /* H3 */
 #endif
 
 #ifdef BUG_INSTANCE_UNCHECKED
@@ -71,8 +71,8 @@ inline goBackTo(k, count) {
 inline rule(next) { ruling = next; answered[0] = false; answered[1] = false }
 
 inline beginLife() {
-  life = max(life, markLife) + 1; markLife = life; instance++;
-  mark[0] = visible[0]; mark[1] = visible[1]; onStandby[0] = logged[0]; onStandby[1] = logged[1];
+  life = max(life, levelLife) + 1; levelLife = life; instance++;
+  level[0] = visible[0]; level[1] = visible[1]; onStandby[0] = logged[0]; onStandby[1] = logged[1];
   admitted = instance; admittedLineage = lineage; refused = false; rule(instance)
 }
 
@@ -93,7 +93,7 @@ end:
        goBackTo(0, inBackup[0]); goBackTo(1, inBackup[1]) }
   :: d_step { /* An older copy takes over, in which a life was begun and never admitted. */
        faults < FAULTS && inBackup[0] <= logged[0] && inBackup[1] <= logged[1] ->
-       faults++; instance++; lineage++; life = markLife + 1;
+       faults++; instance++; lineage++; life = levelLife + 1;
        goBackTo(0, inBackup[0]); goBackTo(1, inBackup[1]) }
   od
 }
@@ -103,7 +103,7 @@ end:
   do
   :: d_step { ruling != CLOSED && instance != admitted -> rule(CLOSED) }
   :: d_step { lacking && !refused -> refused = true; rule(CLOSED) }
-  :: d_step { complete && !lacking && lineage == admittedLineage && life == markLife ->
+  :: d_step { complete && !lacking && lineage == admittedLineage && life == levelLife ->
        admitted = instance; refused = false; rule(instance) }
   :: d_step { complete && !lacking && lineage != admittedLineage -> beginLife() }
   :: d_step { /* The operator accepts the loss. */
@@ -127,21 +127,21 @@ inline read(k) {
 proctype Server(bit s) {
 end:
   do
-  :: d_step { /* Follows the ruling, and reports its mark (H2). */
+  :: d_step { /* Follows the ruling, and reports its level (H2). */
        if
 #ifndef BUG_TENURES_KEPT
-       :: refused || (ruling != CLOSED && lifeServed[s] != markLife) -> stale[s] = false /* H4 */
+       :: refused || (ruling != CLOSED && lifeServed[s] != levelLife) -> stale[s] = false /* H4 */
 #endif
        :: else
        fi;
        if
-       :: ruling != CLOSED && lifeServed[s] != markLife ->
-            lifeServed[s] = markLife; known(s, 0) = mark[0]; known(s, 1) = mark[1]
+       :: ruling != CLOSED && lifeServed[s] != levelLife ->
+            lifeServed[s] = levelLife; known(s, 0) = level[0]; known(s, 1) = level[1]
        :: else
        fi;
        if
-       :: lifeServed[s] == markLife ->
-            mark[0] = max(mark[0], known(s, 0)); mark[1] = max(mark[1], known(s, 1))
+       :: lifeServed[s] == levelLife ->
+            level[0] = max(level[0], known(s, 0)); level[1] = max(level[1], known(s, 1))
        :: else
        fi;
        gate[s] = ruling; answered[s] = true;

@@ -28,7 +28,7 @@ bit notedHost, notedLineage;            /* the copy's note. The former primary's
 bool word, accepted;
 
 /* ---- Controller ---- */
-byte mark;
+byte level;
 bool answered, leaseEnded, newLife, overwritten;
 
 /* ---- Server ---- */
@@ -49,15 +49,15 @@ byte confirmed, acknowledged;
 #endif
 
 #ifdef BUG_ADOPTION_ACCEPTS_LOSS
-#define whole (word || onCopy >= mark)
+#define whole (word || onCopy >= level)
 #else
-#define whole (onCopy >= mark)          /* H3 */
+#define whole (onCopy >= level)          /* H3 */
 #endif
 
 #ifdef BUG_UNRECORDED_ACKNOWLEDGED
 #define recorded confirmed
 #else
-#define recorded (mark < confirmed -> mark : confirmed)
+#define recorded (level < confirmed -> level : confirmed)
 #endif
 
 #ifdef BUG_READ_OUTSIDE_TERM
@@ -84,7 +84,7 @@ end:
   :: d_step { !up -> onCopy = onPrimary }
   :: up = true
   :: d_step { up -> word = true; notedHost = host; notedLineage = lineage }
-  :: d_step { seen && onCopy < mark && !newLife -> accepted = true }
+  :: d_step { seen && onCopy < level && !newLife -> accepted = true }
   od
 }
 
@@ -95,9 +95,9 @@ end:
   :: d_step { !closed -> confirmed = onPrimary }
   :: d_step { acknowledged < recorded ->
        acknowledged = recorded; assert(!newLife || accepted || acknowledged <= onCopy) }
-  :: d_step { !leaseEnded && confirmed > mark -> mark = confirmed }
+  :: d_step { !leaseEnded && confirmed > level -> level = confirmed }
   :: d_step { seen && !leaseEnded ->
-       closed = true; mark = (confirmed > mark -> confirmed : mark); answered = true }
+       closed = true; level = (confirmed > level -> confirmed : level); answered = true }
   :: inTerm = false
   :: d_step { !inTerm -> valid = false }
   :: d_step { !closed && mayRenew -> valid = true }

@@ -1,5 +1,5 @@
 /*
- * Controllers that have lost their mark choose a database: rule H9 of docs/internals/postgres-history.md.
+ * Controllers that have lost their level choose a database: rule H9 of docs/internals/postgres-history.md.
  *
  * Host 0 is the first primary, and host 1 its standby, which may lag. A primary may stop and boot
  * again as it was. A fail-over may be given up after its life has begun. One server makes two
@@ -14,10 +14,10 @@ bool primary[2], up[2];
 byte life[2], count[2], writes[2];
 byte received;
 bool rolledBack, stampReceived, stampShown;
-byte inUse, acknowledged, markLife, markCount;
+byte inUse, acknowledged, levelLife, markCount;
 
 #define usable(h) (up[h] && primary[h])
-#define covers(h) (life[h] >= markLife && count[h] >= markCount)
+#define covers(h) (life[h] >= levelLife && count[h] >= markCount)
 #define follows (up[0] && !primary[1] && !rolledBack)
 #ifdef BUG_ONLY_REPLAYED_COUNTS
 #define isCleared(h) true
@@ -35,7 +35,7 @@ active proctype Cluster() {
   do
   :: d_step { usable(inUse) && acknowledged < 2 && !rolledBack ->
        count[inUse]++; writes[inUse]++; acknowledged++;
-       markLife = life[inUse]; markCount = count[inUse] }
+       levelLife = life[inUse]; markCount = count[inUse] }
   :: d_step { follows -> received = count[0] }
   :: d_step { !primary[1] -> replay() }
   :: d_step { !up[0] && !primary[1] -> replay(); primary[1] = true }
@@ -48,7 +48,7 @@ active proctype Cluster() {
   :: d_step { life[1] == 1 && usable(1) && writes[1] == acknowledged -> inUse = 1 }
   :: up[0] = !up[0]
   :: up[1] = !up[1]
-  :: d_step { markLife = 0; markCount = 0 }  /* the server restarts */
+  :: d_step { levelLife = 0; markCount = 0 }  /* the server restarts */
   :: usable(0) || usable(1) -> break         /* the controllers are lost */
   od;
 

@@ -7,4 +7,4 @@ An independent test dumped a fronted table with partitions, and then ran `front 
 Only a restore needs the id, so every other new partition gets the usual name again. We tell a restore by `check_function_bodies`, which every dump turns off. A wrong guess changes only the name.
 To give the id to every `ATTACH` would have left the bug to all who make their partitions that way.
 
-A partition that was once restored alone has a second trigger with its id. Setup now makes that again too (`alsoThoseOfAPartitionThatWasOnceRestoredAlone`). If the user makes such a partition anew, an older dump still misses that trigger.
+A partition that was once restored alone has a second trigger with its id. Setup now makes that again too (`aCleanRestoreFindsTheTriggersOfAPartitionThatWasOnceRestoredAlone`). If the user makes such a partition anew, an older dump still misses that trigger.

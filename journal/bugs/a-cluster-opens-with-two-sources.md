@@ -45,10 +45,10 @@ Several files are read back by name, so they did not notice such a key. It can c
 
 **Cost.** One more parse of every file, and one scan with values, on one machine. It was not timed at size.
 
-**Tests.** `ClosedClusterIT.severalFilesDoNotOpenItBesideAKeyThatNoneOfThemHas` and `butTheyDoIfTwoOfThemGiveAKeyAlike`.
+**Tests.** `ClosedClusterIT.severalFilesDoNotOpenItBesideAKeyThatNoneOfThemHas` and `severalFilesOpenItIfTwoOfThemGiveAKeyAlike`.
 
 **Left.** That paused run can still add a key between the last scan and the opening, in every kind of load. Only servers could close that gap, by comparing a source that each write names with the marks.
-That changes the wire format, and was not tried. `ClosedClusterIT.suchARunAddsNoKeyAfterTheLastCheck` is expected to fail.
+That changes the wire format, and was not tried. `ClosedClusterIT.aRunThatWakesLateAddsNoKeyAfterTheLastCheck` is expected to fail.
 
 ## A closed cluster gives up nothing
 

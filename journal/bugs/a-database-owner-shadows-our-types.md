@@ -6,9 +6,9 @@ The database's owner may put a schema ahead of `pg_catalog`. A domain `oid` ther
 
 Every type in that DDL now has its schema. Tables and functions already had theirs. It costs nothing.
 
-The test is `PlantedSchemasTest.norItsTypesForBuiltInOnes`.
+The test is `PlantedSchemasTest.ourCodeTakesNoPlantedTypeForABuiltInOne`.
 
 ## Setup's own variables
 
 Another independent test then made the database's owner a superuser. Setup pins its search path first, but its variables are declared before that, so a planted `current_setting` or a domain `text` ran as the superuser.
-Those names now have their schema too (`norDoesSetupTakeItsTypesAndFunctionsForBuiltInOnes`). An inner block would not do, since the whole statement's types are looked up before any of it runs.
+Those names now have their schema too (`setupTakesNoPlantedTypeOrFunctionForABuiltInOne`). An inner block would not do, since the whole statement's types are looked up before any of it runs.

@@ -18,7 +18,7 @@ A server renews only after an answer, so a renewal shows both ways.
 
 ## Tests
 
-`FallbackTest.soDoesItIfTheyLiveAndReachStorage`, which runs past a change of leaders, and `andIfTheyStillHearTheServersThatCannotHearThem`.
+`FallbackTest.aMoveWhoseGrantNeverArrivesFallsBackIfTheControllersLiveAndReachStorage`, which runs past a change of leaders, and `aMoveFallsBackIfTheControllersStillHearTheServersThatCannotHearThem`.
 
 ## Cost
 

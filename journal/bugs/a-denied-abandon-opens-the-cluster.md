@@ -6,4 +6,4 @@ Found by an independent test. A user without `admin` was told that the cluster s
 
 **Fix.** Cache servers require `admin` of a loader, for reads too. The command reads the marks first, so a denial exits with 3. If it fails later, it says that the cluster may still open. It costs nothing, since the manual always asked for that right.
 
-**Test.** `ClosedClusterTest.norDoesOneThatTakesALoadersNameWithoutTheAdminRight`.
+**Test.** `ClosedClusterTest.aClientThatTakesALoadersNameWithoutTheAdminRightNeitherReadsNorWrites`.

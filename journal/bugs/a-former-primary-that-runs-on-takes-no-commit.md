@@ -29,4 +29,4 @@ Turning to that one would be a trap, since no search leads back to an earlier ti
 
 Controllers that have lost their disks do not know what was acknowledged. If the former primary has a commit that the promoted one lacks, two histories leave the same rows on both hosts.
 In one, that commit waited in vain. In the other, a new standby confirmed it, it was acknowledged, and that standby has died since. Taking the promoted host loses a confirmed write in the second, so `recover` waits and says why.
-`PromotionsTest.alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed` stays marked.
+`PromotionsTest.aRecoveryTakesThePromotedHostThoughTheOtherHasAnUnconfirmedCommit` stays marked.

@@ -50,5 +50,5 @@ A node writes one small file when a replica starts or stops working.
 
 ## Tests
 
-`UpgradeStoriesTest`, `RollbackStoriesTest.alsoIfAFormerReleaseRetiredIt` and the cases beside it, `alsoIfItReturnsWhileEveryNodeThatHasTheEndIsDown`, and `custody.pml` with `FORMER`. Two tests of `UpgradeStoriesTest` are expected to fail, for the stops that are left.
+`UpgradeStoriesTest`, `RollbackStoriesTest.aGroupThatAFormerReleaseRetiredStopsTheCluster` and the cases beside it, `anEndedGroupStopsTheClusterWhileEveryNodeThatHasTheEndIsDown`, and `custody.pml` with `FORMER`. Two tests of `UpgradeStoriesTest` are expected to fail, for the stops that are left.
 Four of its stories used to restart all controllers while the node was down. They no longer do, and one of those two tests does.

@@ -22,7 +22,7 @@ A link that heals between the ping and the write cannot be told from a slow one.
 
 ## Test
 
-`WriteStoriesTest.soDoesOneThatIsTheFirstCallAfterTheLinkHasHealed`, with three idle times.
+`WriteStoriesTest.aKilledClientsGrantExpiresInTimeIfItIsTheFirstCallAfterTheLinkHasHealed`, with three idle times.
 
 ## Since 0.5.0
 

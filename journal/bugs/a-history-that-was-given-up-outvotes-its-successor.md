@@ -36,7 +36,7 @@ Now the numbers show only that they are related, and the terms show the order.
 
 Terms in logs have 19 digits after a group's first full restart.
 
-If the clock at step 3 is behind what it was at the group's last restart, the old order can come back (`norIfTheWallClockWasSetBackBetweenThem`, which was expected to fail, and passes now). Nothing else is left that knows of the lost history.
+If the clock at step 3 is behind what it was at the group's last restart, the old order can come back (`abandonedDisksDoNotOutvoteTheirSuccessorThoughTheWallClockWasSetBack`, which was expected to fail, and passes now). Nothing else is left that knows of the lost history.
 A group that went through step 3 under 0.3.1 or earlier is protected from its next full restart on.
 
 A controller's copy from before "Lost controllers" is refused until it is emptied, since that procedure empties the folder with the lineage. The manual says so now.

@@ -1,6 +1,6 @@
 # A commit that turned asynchronous late was read after a crash had lost it
 
-Status: fixed. Tests: `aCrashLosesNoCommitWhoseValueMayBeKept`, `soDoesThatOfAWriterThatTurnsAsynchronousAfterItsDrop` and `aFirstFillMayBeKeptBesideOtherWrites` in `RestrictedWritersTest`, and the model `front-standby`.
+Status: fixed. Tests: `aCrashLosesNoCommitWhoseValueMayBeKept`, `theValueOfAWriterThatTurnsAsynchronousAfterItsDropWaitsForTheDisk` and `aFirstFillMayBeKeptBesideOtherWrites` in `RestrictedWritersTest`, and the model `front-standby`.
 
 An independent test turned `synchronous_commit` off after `SET CONSTRAINTS ALL IMMEDIATE`, and after a concurrent refresh. It crashed the database, and then read the lost commit. A user's deferred trigger that runs after ours can do the same.
 
@@ -15,7 +15,7 @@ A working set of over 8,192 keys a shard never entered memory, since each first 
 With a standby both remained, as the same test showed beside 200 asynchronous commits a second, which 298e35fa bore. The standby is asked before the fill's flush, so it never has the log as far as it is written.
 So after its commit a fill now asks the same session again, for up to 20 ms. A drop still voids it meanwhile, and only a reported position counts. Once a wait has been in vain, no fill waits until the standbys have that position, so a stalled one does not hold the four readers (`aFirstFillWaitsForAStandbyButNotAgainForOneThatStalls` in `LostCommitsTest`).
 A third test put the standby 30 ms away. It got each position just after the wait, so nearly every miss waited in vain, and the median rose from 5 to 26 ms. Each wait in vain now doubles the number of batches that skip it, up to 255 (`StandbyWaitTest`). The median is then 4.5 ms, in one run.
-A standby that is always more than 20 ms behind still has both effects. To hold a fill's value until a later probe shows it there should mend that, and we have not tried it. `UnreplicatedTest.alsoIfManyKeysAreReadInTurn` is expected to fail.
+A standby that is always more than 20 ms behind still has both effects. To hold a fill's value until a later probe shows it there should mend that, and we have not tried it. `UnreplicatedTest.aKeyIsKeptAtItsSecondMissThoughManyKeysAreReadInTurn` is expected to fail.
 
 | Options that we did not build | |
 |---|---|

@@ -34,4 +34,4 @@ If such a replica is the only one that can win, its election comes up to 10 s la
 
 ## Tests
 
-`UnfitLeaderTest.oneThatCannotBeDialledIsNotElectedWhileTheOthersAreSlowToAgree`, and `PrecedenceTest`.
+`UnfitLeaderTest.aReplicaThatCannotBeDialledIsNotElectedWhileTheOthersAreSlowToAgree`, and `PrecedenceTest`.

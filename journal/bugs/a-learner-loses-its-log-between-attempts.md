@@ -1,6 +1,6 @@
 # A learner lost its log between two attempts to add it
 
-Status: fixed. Test: `StragglersTest.itsLogIsKeptForTheNextAttempt`, which failed first.
+Status: fixed. Test: `StragglersTest.aNewcomersLogIsKeptForTheNextAttempt`, which failed first.
 
 **Found by** running the script of [an earlier bug](repairs-that-never-end.md) again. It refills a replica under writes, with the real Raft layer and a machine that stands in for RocksDB. Twice the replica made six copies in 90 s, and never caught up.
 

@@ -9,4 +9,4 @@ A replica now keeps the last position. It stores that within a second, at once a
 
 A damaged replica had the same gap: it discarded its files once any leader committed without it. That leader [must now confirm the entry too](../no-deletion-without-proof.md).
 
-Tests: `RememberingReplicaTest`, `TwoHistoriesIT.alsoIfTheSnapshotWasOfRunningMachines`, and `TwoHistoriesTest` and `custody.pml`, which both plant the old rule.
+Tests: `RememberingReplicaTest`, `TwoHistoriesIT.theAbandonedHistoryStopsIfTheSnapshotWasOfRunningMachines`, and `TwoHistoriesTest` and `custody.pml`, which both plant the old rule.

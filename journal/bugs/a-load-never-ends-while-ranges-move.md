@@ -10,4 +10,4 @@ Asking the controllers for the database's life would have needed a new request, 
 
 **Cost.** A piece is read back twice if one of its writes ended as unknown.
 
-**Tests.** `TwoLossesTest.aMoveDuringTheReadBackCostsNothing`. `withVersionsUncomparedItDoes` and `model/shares.pml` plant the bug that the token was there to prevent. With the token put back into the seal, the first test fails, since a further read-back begins.
+**Tests.** `TwoLossesTest.aMoveDuringTheReadBackCostsNothing`. `withVersionsUncomparedASealOutlivesTheKeysThatWereReadBack` and `model/shares.pml` plant the bug that the token was there to prevent. With the token put back into the seal, the first test fails, since a further read-back begins.

@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`RolesAndPoliciesTest.suchALoginSeesItsOwnCommitWaitForTheStandby`.
+`RolesAndPoliciesTest.aLoginThatSetsItsRoleSeesItsOwnCommitWaitForTheStandby`.

@@ -40,7 +40,7 @@ So a server now takes a token, its own or an offered one, only for a range that 
 
 ## Tests
 
-`FallbackTest.andIfItIsTheRangeThatTheirNextLeaderMarks`, `aMovingRangeFallsBackIfTheNextLeaderMarksItAndDies`, `aReleasedRangeFallsBackIfTheNextLeaderGrantsItAndDies`, and `RegrantedFallbackTest`.
+`FallbackTest.aMoveFallsBackIfTheNextLeaderStakesItsRange`, `aMovingRangeFallsBackIfTheNextLeaderMarksItAndDies`, `aReleasedRangeFallsBackIfTheNextLeaderGrantsItAndDies`, and `RegrantedFallbackTest`.
 `fallback.pml` has the later token, with the planted bug `BUG_NAMED_BY_THE_MAP_SUFFICES`.
 
 The first of these used to ask for a write at the marked position itself. Storage refuses that under any server's token, so only a wrong fix could have passed.
@@ -54,4 +54,4 @@ An heir whose term ends before the record now gives the range up, so it is grant
 
 A new leader that heard only draining servers had nobody to grant a released range to, and fenced it for nobody at once. If it died before it heard another server, the range stayed out.
 Such a range is now left unfenced while its last owner's lease lives, unless that server is stopping. The fence would let nobody in. Granting it back would have changed how the log is applied, in which 0.4.0 must agree.
-A drain of that server then ends only once somebody can take the range. The test is `FallbackTest.soDoesOneThatTheNextLeaderCanGrantToNobody`.
+A drain of that server then ends only once somebody can take the range. The test is `FallbackTest.aReleasedRangeFallsBackIfTheNextLeaderCanGrantItToNobody`.

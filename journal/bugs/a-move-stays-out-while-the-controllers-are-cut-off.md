@@ -9,4 +9,4 @@ Reads went on. With the controllers paused instead, no range stayed out.
 
 **Not tried at first.** The leader could hold back that install while it hears no server, since nobody could serve under it. That changes when every fence goes in, and there was no time to run the fault scenarios on it.
 
-**Test.** `FallbackTest.soDoesItIfTheyLiveAndReachStorage` was expected to fail, and passes now. The test before it has the same cut with dead controllers, and passes.
+**Test.** `FallbackTest.aMoveWhoseGrantNeverArrivesFallsBackIfTheControllersLiveAndReachStorage` was expected to fail, and passes now. The test before it has the same cut with dead controllers, and passes.

@@ -19,5 +19,5 @@ The costs: `REINDEX DATABASE`, or a `VACUUM FULL` of the whole database, now emp
 From PostgreSQL 17 on, event triggers see the `REINDEX`, and one that writes fails each such commit while the cluster is down. An independent test showed that with a user's trigger that logs DDL, and with our own, which suspends at `REPEATABLE READ` after a `GRANT` was rolled back.
 Ours now ignores `REINDEX`. If a user's failed it, the commit at first used `CLUSTER`, which no event trigger sees. An independent test then showed that commit waiting for a whole dump.
 
-The guard now repeats the `REINDEX` with `event_triggers` off, a setting that exists in just those versions (`itThenWaitsForNoDump`). Anybody may call that function, since a restore can lose a grant. It works only in a read-only transaction that holds the lease lock, which only the fronting role can take.
-`CLUSTER` remains for a guard that may not change the setting, and there the commit still waits for a dump. `norDoesItThenWaitForADump` is expected to fail.
+The guard now repeats the `REINDEX` with `event_triggers` off, a setting that exists in just those versions (`aReadOnlyCommitWaitsForNoDump`). Anybody may call that function, since a restore can lose a grant. It works only in a read-only transaction that holds the lease lock, which only the fronting role can take.
+`CLUSTER` remains for a guard that may not change the setting, and there the commit still waits for a dump. `aReadOnlyCommitWaitsForNoDumpIfTheGuardIsNoRealSuperuser` is expected to fail.

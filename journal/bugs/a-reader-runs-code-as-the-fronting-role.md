@@ -1,6 +1,6 @@
 # A user who could only read ran code as the tables' owner
 
-Status: fixed. Tests: `itCannotPutOurTriggersOnItsOwnTable`, `ourTriggersRunNoneOfItsCodeEvenWithoutTheEventTriggers` and `onlyTriggersAndFourFunctionsWithNoArgumentsRunAsTheirOwner` in `OtherUsersTest`.
+Status: fixed. Tests: `aReadingRoleCannotPutOurTriggersOnItsOwnTable`, `ourTriggersRunNoneOfItsCodeEvenWithoutTheEventTriggers` and `onlyTriggersAndFourFunctionsWithNoArgumentsRunAsTheirOwner` in `OtherUsersTest`.
 
 An independent test gave a role `pg_read_all_data`. That role put our trigger's function on a temporary table, whose key column had a type and a cast of its own. The function ran as its owner, cast the column to text, and so granted the role access.
 

@@ -31,7 +31,7 @@ Found by a model that tested the fix above. After a power cut a lagging standby 
 
 **Fix.** Among equals it takes the one with the most commits. Only the admitted instance takes writes, so that one has all of the other's. `model/recovery.pml` missed it, since it named the first primary first. It now tries both.
 
-**Test.** `PromotionsTest.ofTwoWithTheSameAdmissionTheyTakeTheOneWithMoreCommits`.
+**Test.** `PromotionsTest.ofTwoPrimariesWithTheSameAdmissionARecoveryTakesTheOneWithMoreCommits`.
 
 ## A fail-over that was given up
 
@@ -46,7 +46,7 @@ the operator stops the wrong server. Standbys are asked too, since one may have 
 
 **Wrong guess.** The first fix took a primary whose counts covered the others', whatever their admissions, since the later admission would be the one in use. [It need not be](#a-former-primary-with-higher-tokens).
 
-**Tests.** `PromotionsTest.norDoTheyTakeOneWhoseLifeWasGivenUp` and `norOneWhoseStandbyHasMore`, `HistoryTest.norAHostThatAnswersWithOtherCommits`, and `BUG_LATEST_LIFE_TAKEN` in the model.
+**Tests.** `PromotionsTest.aRecoveryTakesNoPrimaryWhoseLifeWasGivenUp` and `aRecoveryTakesNoPrimaryWhoseStandbyHasMore`, `HistoryTest.aConsentCoversNoHostThatAnswersWithOtherCommits`, and `BUG_LATEST_LIFE_TAKEN` in the model.
 
 **Cost.** Any former primary that is up stops a recovery too, and so does a standby that has yet to replay the latest admission.
 
@@ -59,7 +59,7 @@ the operator stops the wrong server. Standbys are asked too, since one may have 
 **Fix.** A named host that cannot be read is a doubt, and so is a standby that a lone host has had. The recovery waits for it, or for `recover --without-missing`.
 That consent lapses 3 s after its command, holds only once the same hosts have been silent for 10 s, and does not cover a loss that a cache server knows of. `accept-loss` for such a loss covers the silent hosts too.
 
-**Tests.** `HistoryTest.aRecoveryWaitsForASilentHostThoughEveryServerHasRestarted` and the two after it, `PromotionsTest.theyMissAPrimaryThatIsDownWhetherOrNotItIsNamed`, and `BUG_SILENT_HOST_IGNORED`.
+**Tests.** `HistoryTest.aRecoveryWaitsForASilentHostThoughEveryServerHasRestarted` and the two after it, `PromotionsTest.aRecoveryMissesAPrimaryThatIsDownWhetherOrNotItIsNamed`, and `BUG_SILENT_HOST_IGNORED`.
 
 **Cost.** After a fail-over whose former primary stays down, and behind one name, a recovery needs the flag. The admin protocol has one more request.
 
@@ -83,7 +83,7 @@ Found by a model that tested the operator's tools. A dump was restored on a seco
 
 **Cause.** A recovery draws its tokens at random above the restored database's, so they can be below those that the first host had reached since the dump. That host then has the later life, the later admission and more commits.
 
-**Fix.** Counts are compared only under one admission, as above. `PromotionsTest.norOneWithHigherCountsOfOtherCommits` shows it.
+**Fix.** Counts are compared only under one admission, as above. `PromotionsTest.aRecoveryTakesNoPrimaryWithHigherCountsOfOtherCommits` shows it.
 
 **That was not enough.** On real processes the leader had begun a life on the first host in the second before it halted. It then refused the right host for lacking the wrong one's commits.
 So no life begins on a database with a token above the fresh floor. `HistoryTest.noLifeBeginsOnADatabaseWithTokensThatTheseControllersNeverIssued` shows it.
@@ -111,9 +111,9 @@ A leader that is halted as older than storage now looks for the host with its ma
 **Controllers that have all restarted stay halted** until the former database is stopped. To them it looks just as if they were a restored copy, whose mark only a former database still has: one host has the mark and no foreign token, and the other the reverse. To turn would then lose writes.
 
 **Data of earlier releases** has no such rows. If its life is later than the mark's, it is refused. That is wrong, and needs `accept-loss`, if an old leader died just as it began a life and the upgrade came next, or if controllers are restored from before a fail-over that an old release made.
-Within one life it passes, since a plain crash of an old release can leave the same state, and nothing tells the two apart. `PromotionsTest.evenIfItIsInItsSuccessorsLife` was expected to fail. **Outdated:** [it is refused now](../doubt-about-a-database-stops-the-work.md).
+Within one life it passes, since a plain crash of an old release can leave the same state, and nothing tells the two apart. `PromotionsTest.aDatabaseWithNoRecordOfItsAdmissionsIsRefusedEvenInItsSuccessorsLife` was expected to fail. **Outdated:** [it is refused now](../doubt-about-a-database-stops-the-work.md).
 
-**Tests.** `PromotionsTest.workingControllersPassOverSuchAPrimary` and the three after it, `HistoryTest.aFormerDatabaseIsRefusedThoughEachOfItsCountsIsHigher` and the two after it, `PlantedBugsTest`, and `model/lives.pml`.
+**Tests.** `PromotionsTest.workingControllersPassOverAPrimaryWithHigherCountsOfOtherCommits` and the three after it, `HistoryTest.aFormerDatabaseIsRefusedThoughEachOfItsCountsIsHigher` and the two after it, `PlantedBugsTest`, and `model/lives.pml`.
 
 **Cost.** One small row for each restart or fail-over, which is never deleted.
 
@@ -124,10 +124,10 @@ Found by the same model. A synchronous standby was promoted, its primary booted,
 **Fix.** Among equals it takes the later timeline. `PromotionsTest.ofTwoWithTheSameCommitsTheyTakeThePromotedOne` shows it.
 
 **If the former primary has one more commit,** it is still the one proposed. A primary that has fewer standbys than its commits wait for now gets no fence, and after 10 s `recover` and `status` name it and say what to do.
-`PromotionsTest.butTheyLearnThatItTakesNoCommit` and `HistoryTest.aRecoveryNamesAPrimaryWhoseStandbyStaysAway` show that.
+`PromotionsTest.aRecoveryLearnsThatTheFormerPrimaryTakesNoCommit` and `HistoryTest.aRecoveryNamesAPrimaryWhoseStandbyStaysAway` show that.
 
 **Why it does not turn by itself.** The record of H6 says that each commit waited for some standby, not for which. A standby that was put back to an earlier copy of itself, and then promoted, has the same record and lacks acknowledged commits.
-A working leader has its mark to tell the two apart, but a recovery may have none. So the operator decides, and `alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed` is still expected to fail.
+A working leader has its mark to tell the two apart, but a recovery may have none. So the operator decides, and `aRecoveryTakesThePromotedHostThoughTheOtherHasAnUnconfirmedCommit` is still expected to fail.
 
 ## A standby that has yet to replay
 
@@ -138,4 +138,4 @@ Found by a model that tested the stores. A delayed standby had confirmed a write
 **Outdated:** [fixed since](../doubt-about-a-database-stops-the-work.md).
 
 **Left, for lack of time.** No fix was tried. A standby that has received more than it has replayed could count as ahead. But a healthy one is often in that state under load, and one whose log ends in half a record may stay in it, so that needs a test of its own.
-`PromotionsTest.norOneWhoseStandbyHasYetToReplayMore` was expected to fail, and passes now.
+`PromotionsTest.aRecoveryTakesNoPrimaryWhoseStandbyHasYetToReplayMore` was expected to fail, and passes now.

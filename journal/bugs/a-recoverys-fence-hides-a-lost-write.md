@@ -12,7 +12,7 @@ The tests of H10 had missed it, since their database counted no install.
 
 **Fix.** A recovery admits the database before its fence, which ends the earlier admission with the counts as they were found.
 
-**Tests.** `HistoryTest.alsoIfTheFenceOfARecoveryWouldTakeThem`, and `BUG_FENCE_BEFORE_ADMISSION` in `model/testimony.pml`.
+**Tests.** `HistoryTest.aServerThatReturnsTellsOfALossThoughARecoverysFenceWouldTakeItsCounts`, and `BUG_FENCE_BEFORE_ADMISSION` in `model/testimony.pml`.
 
 **Cost.** One more commit in a recovery. If that recovery has to begin again while a former primary runs on, the two hosts differ in their admissions, and it waits until one is stopped.
 
@@ -25,4 +25,4 @@ An independent test found both, with a database that was read-only, and so took 
 
 The admission's token was nowhere on record. The recovery now first raises the database's highest token, in a commit that a read-only database refuses.
 
-**Tests.** `PromotionsTest.aRecoveryThatEndsAfterItsAdmissionLeavesTokensThatTheNextOneGoesPast` and `andOneThatCouldNotFenceAReadOnlyDatabaseLeavesNothing`. The simulation's databases do not raise that token.
+**Tests.** `PromotionsTest.aRecoveryThatEndsAfterItsAdmissionLeavesTokensThatTheNextOneGoesPast` and `aRecoveryThatCouldNotFenceAReadOnlyDatabaseLeavesNothing`. The simulation's databases do not raise that token.

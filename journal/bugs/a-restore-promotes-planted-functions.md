@@ -13,7 +13,7 @@ To raise an error would not do, since this restore ignores errors. To drop the p
 
 The role can plant a function with the very name of ours, `hand_over()` included. Our `CREATE FUNCTION` then fails, and the restore itself calls the planted one, or makes it an event trigger.
 An independent test showed it with `uptime()`, which a restore with owners gives to the superuser before we look, and with a view named like ours, which keeps `hand_over()` from running.
-Any dump with a superuser's trigger has this weakness. A restore that stops at its first error is safe. `norDoesARestoreTakeItsFunctionForOurs` is expected to fail.
+Any dump with a superuser's trigger has this weakness. A restore that stops at its first error is safe. `aRestoreTakesNoPlantedFunctionForOurs` is expected to fail.
 
 We tried three ways on PostgreSQL 15, and shipped none.
 

@@ -9,7 +9,7 @@ Found by models that tested the operator's tools and read others' bug reports.
 | The cluster is created anew during a restore, which ends with 33,780 of 40,000 | A client follows its cluster's successor, and the writer repeated its writes there | Every command's client is fixed to one id (`onlyClusterId`). That covers `import`, `export` and `list` too |
 | Later backups built on a values file with a flipped bit | Only its size was checked | Its SHA-256 is checked, and the part is copied afresh |
 
-Tests: `WholeJobIT.aNewClusterTakesNeither...` and `PartCopierTest.norIsOneWhoseValuesHaveRotted`.
+Tests: `WholeJobIT.aNewClusterTakesNeither...` and `PartCopierTest.aLayerWhoseValuesHaveRottedIsNotBuiltOn`.
 
 ## Options
 

@@ -24,6 +24,6 @@ An independent test of the fix found a worse price, which is [now mended](a-slow
 
 ## Test
 
-`WriteStoriesTest.norIfItsFirstAttemptTookLongToBeRefused`.
+`WriteStoriesTest.aKilledClientsGrantUndoesNoRevocationThoughItsFirstAttemptTookLongToBeRefused`.
 
 Within the 1.5 s, a killed client's unconditional write can [still undo a revocation](a-closed-clients-write-lands-later.md). Its test had been removed, and is back as one that is expected to fail.

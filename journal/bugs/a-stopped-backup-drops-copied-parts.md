@@ -8,4 +8,4 @@ Found by an independent test. With three helpers, 48 of 60 MB were copied at a S
 
 A review also found that `--join` gave up after 60 s while the first process was still checking the earlier backup. It now waits while that process holds a lock that says so.
 
-**Tests.** `PartCopierTest.theNextRunKeepsWhatAStoppedRunsHelperHadCopied`, `andWhatItHadCopiedItselfJustBefore`, and `SharedJobsIT.aHelperWaitsForAsLongAsTheFirstProcessRuns`.
+**Tests.** `PartCopierTest.theNextRunKeepsWhatAStoppedRunsHelperHadCopied`, `theNextRunKeepsWhatAStoppedRunHadJustCopiedItself`, and `SharedJobsIT.aHelperWaitsForAsLongAsTheFirstProcessRuns`.

@@ -12,8 +12,8 @@ A trigger that refused all DDL still kept tables out of memory. We found no reco
 So if the relay's DDL is refused, the guard runs it with `session_replication_role = replica`. It runs that one statement, whose body is a comment. A trigger on a view starts it, since a restore can lose a grant.
 
 The guard first declined while any trigger of the user's would fire all the same, since that would run as a superuser. It now disables those around the statement, within its transaction. An `ALTER EVENT TRIGGER` in those milliseconds failed, as an independent test showed: it had read the row before it waited for ours.
-The guard now first locks `pg_event_trigger`, so that command waits before it reads (`oneThatIsEnabledAlwaysMayBeAlteredDuringAnOpening`). If the guard does not get the lock in 500 ms, the relay runs the DDL itself.
-A review of that fix found that such a command lets go of the table before it commits, so the guard could have put back an older state. It now locks the rows too (`orJustBeforeOne`). It takes no lock where it has nothing to disable.
+The guard now first locks `pg_event_trigger`, so that command waits before it reads (`anAlwaysEnabledTriggerMayBeAlteredDuringAnOpening`). If the guard does not get the lock in 500 ms, the relay runs the DDL itself.
+A review of that fix found that such a command lets go of the table before it commits, so the guard could have put back an older state. It now locks the rows too (`anAlwaysEnabledTriggerMayBeAlteredJustBeforeAnOpening`). It takes no lock where it has nothing to disable.
 
 ## A trigger that writes a fronted table
 

@@ -14,4 +14,4 @@ A backup of 0.3.0 that held such a key could not be restored either, since `rest
 
 A key under a tag of exactly that form is still taken for a mark, and so is the restore's. Only a program that copies or imitates marks makes one.
 
-Test: `ReadsTest.butNotOverAUsersKeyThatBeginsLikeOne`. Scans and backups share the one check.
+Test: `ReadsTest.aScanListsAUsersKeyThatBeginsLikeAGatewaysKey`. Scans and backups share the one check.

@@ -16,7 +16,7 @@ If not, it reports an admission that no database has had. The controllers commit
 | Keep the counts in the controllers' state | It needs a new format of their log and snapshots, and a recovery loses them |
 | Go on by itself if the former database returns | It lacks the writes since the rollback |
 
-**Tests.** `HistoryTest.aServerThatReturnsTellsOfALossThoughOtherCommitsHaveTakenItsCounts` and `butNotOfOneThatWasAcceptedWhileItWasAway`, `PromotionsTest.aCopyAccountsForNoCommitWhoseCountAnotherTookUntilItIsGivenUp`, and `model/testimony.pml` with two planted bugs.
+**Tests.** `HistoryTest.aServerThatReturnsTellsOfALossThoughOtherCommitsHaveTakenItsCounts` and `aServerThatReturnsTellsOfNoLossThatWasAcceptedWhileItWasAway`, `PromotionsTest.aCopyAccountsForNoCommitWhoseCountAnotherTookUntilItIsGivenUp`, and `model/testimony.pml` with two planted bugs.
 
 **Cost.** Up to 32 small rows for each admission, which are never deleted. `accept-loss` is needed once more if a server returns with a lost mark from [an admission that an earlier leader ended](an-accepted-loss-stops-the-cluster-again.md), or if a leader of an earlier release took the consent.
 A cache server of an earlier release asks nothing, and one that has restarted remembers nothing.

@@ -57,5 +57,5 @@ What is on record is known only in memory. A model that read the change saw that
 With the controllers and a voter down it can put nothing on record, so it answered no read of any key, though its follower knew better. The simulation showed it.
 Real processes have a narrow way in, which we did not stage: a start needs a leader, the controllers or every voter (G9), so the last of the faults must come just after it.
 
-A follower's answer to the news now says what it knows, and a leader asks every second even if it has no news. `WitnessStoriesTest.norDoesALeaderThatHasRestartedWhichLearnsFromItsFollowerWhatItMayShow` shows it.
+A follower's answer to the news now says what it knows, and a leader asks every second even if it has no news. `WitnessStoriesTest.aRestartedLeaderLearnsFromItsFollowerWhichWritesItMayShow` shows it.
 `on-record.pml` has the answer and restarts, with a planted bug in which a follower answers what it has applied.

@@ -13,7 +13,7 @@ Found by two independent tests on real processes.
 | Give up every admission between the backup's and the latest | A restore takes tokens back, so one of them may be from a history of which the operator was never told |
 | Keep the marks in the controllers' snapshots | A new format, to spare a rare second command |
 
-**Tests.** `HistoryTest.norIfTheDatabaseHadRestartedBeforeItWasRestored`.
+**Tests.** `HistoryTest.anAcceptedLossStaysAcceptedIfTheDatabaseHadRestartedBeforeItWasRestored`.
 
 **Later.** A change of leader brought the second stop back. We took the new format after all: the marks are part of the controllers' state, and of their snapshots once the cluster's version is 0.5 (`oneAcceptanceCoversTwoAdmissionsThoughTheLeaderHasChangedInBetween`).
 Controllers that were recovered since the restart have no such marks, and rightly ask again.

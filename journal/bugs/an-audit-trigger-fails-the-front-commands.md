@@ -1,6 +1,6 @@
 # An event trigger that audits DDL failed the `front` commands
 
-Status: fixed. Tests: `soItDoesInEachCommand`, `itFindsItsTableInSetupToo` and `itKeepsNoNewPartitionFromItsTriggers` in `UsersEventTriggersTest`, and `setupRunsBesideAnAuditThatNamesNoSchema` in `UpgradeTest`.
+Status: fixed. Tests: `anAuditingTriggerFindsItsTableInEachCommand`, `anAuditingTriggerFindsItsTableInSetup` and `anAuditingTriggerKeepsNoNewPartitionFromOurTriggers` in `UsersEventTriggersTest`, and `setupRunsBesideAnAuditThatNamesNoSchema` in `UpgradeTest`.
 
 An independent test logged DDL to a table that its trigger named without a schema. Our DDL ran under our own search path, so `resume`, `pause` and `remove` failed, and a new partition left its table out of memory.
 [An earlier fix](a-users-event-trigger-slows-every-fronted-commit.md) had covered only the relay's DDL.

@@ -17,4 +17,4 @@ Before a node sets a replica aside, placement compares its last acknowledged ent
 
 ## Tests
 
-In `RollbackStoriesTest`: `suchAGroupStopsTheClusterToo` and `andSoDoesOneThatRetiredWithoutTheWrites`. `groupsWhoseNodesOnlyCrashedDuringTheirFirstCopyStopNothing` guards against a false stop.
+In `RollbackStoriesTest`: `aGroupThatTheOtherHistoryGaveUpStopsTheCluster` and `aGroupThatRetiredWithoutTheWritesStopsTheCluster`. `groupsWhoseNodesOnlyCrashedDuringTheirFirstCopyStopNothing` guards against a false stop.

@@ -1,6 +1,6 @@
 # Any user's DDL kept tables out of memory, or ended the generation
 
-Status: fixed in part. Tests: `OtherUsersTest`, `soDoesDdlThatDoesNotNameTheTable` in `DdlTest`, and the model `front-ddl`.
+Status: fixed in part. Tests: `OtherUsersTest`, `ddlThatDoesNotNameTheTableCommitsWhileNoLeaseRuns` in `DdlTest`, and the model `front-ddl`.
 
 The known issues listed it. No generation opened while any transaction had run DDL, even `DROP TABLE IF EXISTS` of nothing. Under a snapshot from before a migration, such DDL also held up commits for 2.3 s.
 

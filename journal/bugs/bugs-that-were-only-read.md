@@ -23,10 +23,10 @@ We weighed these fixes, and built none.
 |---|---|---|
 | Spring hides a failed `EXEC` | To fail `MULTI`, the only reply that it reads, before the keys are known | `PlainWriteHazardsTest.aTransactionThatChangesNothingSaysSoWhereSpringLooks` |
 | `import --if-absent` brings back a deleted key | Storage that remembers every delete for good | `OvertakenImportIT.norDoesItUndoADeleteFromThen` |
-| An order of `recover --without-missing` lands after the command has ended. In the test the disks were back by then, and 105 of 200 keys were given up | A fence at the group for orders of a lapsed consent. An interrupted command could still not know which came first. It [was fixed later](a-consent-outlives-its-command.md) in another way | `LostDisksStoriesTest.soDoesOneWhoseOrderIsHeldOnItsWay` |
+| An order of `recover --without-missing` lands after the command has ended. In the test the disks were back by then, and 105 of 200 keys were given up | A fence at the group for orders of a lapsed consent. An interrupted command could still not know which came first. It [was fixed later](a-consent-outlives-its-command.md) in another way | `LostDisksStoriesTest.aWordWhoseOrderIsHeldOnItsWayLapsesWithItsCommand` |
 | Controllers that go back to just after `create`, beside empty storage, found the cluster again. A log of two entries is enough | A word that lapses at any restart, so that a crash during a founding needs another `create` | `SecondFoundingTest` |
 | A bit that flips in a controller's snapshot before it is summed passes. The test opens a closed cluster so | A new format, which 0.4.0 could not read during an upgrade | `ClosedSnapshotTest.aBitThatFlipsBeforeASnapshotIsSummedIsNoticed` |
-| A user with one prefix can complain of a server until it is barred | Proof of the owner's silence. One complaint for each backup read would pass the test, but such a user can also make the reads | `PrefixesTest.norDoesItCountForMoreReadsThanThatUserMade` |
+| A user with one prefix can complain of a server until it is barred | Proof of the owner's silence. One complaint for each backup read would pass the test, but such a user can also make the reads | `PrefixesTest.aComplaintCountsForNoMoreReadsThanItsUserMade` |
 | Audit lines are dropped behind 4 MiB of unread log | To refuse admin acts while the log is full. A queue of their own would fill with a stranger's denials | `LogQueueTest.aFloodOfOtherLinesPushesOutNoAuditLine` |
 | The cluster stays with a former primary that runs on and can commit nothing | To seek a successor whenever commits stall. A standby that was promoted for a trial would then win | `PromotionsTest.alsoIfItNeverRestarted` |
 | A new leader that alone cannot reach one group gives its ranges no owners | To resign on others' word that the group answers | `SilentGroupTest.aDeadOwnersRangeIsTakenOverThoughTheLeaderAloneCannotReachItsGroup` |

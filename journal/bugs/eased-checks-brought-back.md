@@ -6,8 +6,8 @@ A review of the journal listed five checks that 0.4.0 had dropped or eased. None
 |---|---|---|
 | On PostgreSQL, `controller-outage` asks only for a quarter of the hits if writes were in flight | `DatabaseOutageTest.besideWritesInFlightEveryOtherKeyStaysAHitForAMinute` asks for every hit, in simulation, with the controllers paused and killed. The scenario is unchanged | Passes |
 | A crowd reads a rewritten key within 25 ms | `FanOutTest.aCrowdReadsAKeyThatKeepsChangingWithin25Ms`, as it was | Expected to fail. The warranties that met it made each such write wait for 100 ms |
-| A server that has just started sends 20 writes side by side | `BatchesTest.theyDoSoTooOnAServerThatHasJustStarted` | Expected to fail. [The window starts small](../a-flood-that-fills-every-window.md), so that a flood cannot fill it |
-| No read is hedged while most servers are behind | `StallTest.andNoReadIsHedgedMeanwhile` | Expected to fail. With no hedging, no backup helped a slow owner after a cold start |
+| A server that has just started sends 20 writes side by side | `BatchesTest.batchesThatOnlyCheckTheSameKeyCommitSideBySideOnAServerThatHasJustStarted` | Expected to fail. [The window starts small](../a-flood-that-fills-every-window.md), so that a flood cannot fill it |
+| No read is hedged while most servers are behind | `StallTest.noReadIsHedgedWhileMostServersAreBehind` | Expected to fail. With no hedging, no backup helped a slow owner after a cold start |
 | `audit/run --contended` shows a paused write | A metric now counts the writes that waited for a snapshot, and the audit fails if it stays at zero | Restored in 0.5.0 |
 
 ## An idle server notices silent controllers late

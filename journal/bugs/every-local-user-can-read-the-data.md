@@ -26,4 +26,4 @@ A program that copies a node's folder must now run as the node's user, or as roo
 
 ## Test
 
-`DataFolderTest.aNewFolderIsClosedToOtherUsers` and `soIsOneThatAnEarlierReleaseLeftOpen`. `anotherUsersFoldersKeepTheirModes` shows the first fix's mistake.
+`DataFolderTest.aNewFolderIsClosedToOtherUsers` and `aFolderThatAnEarlierReleaseLeftOpenIsClosedToOtherUsers`. `anotherUsersFoldersKeepTheirModes` shows the first fix's mistake.

@@ -6,6 +6,6 @@ Found by a model that tested PostgreSQL as the store: 76,800 of 1.1 million keys
 
 **Fix.** `rangefence.scan` walks the indexes of listings in their own order, and sorts nothing. Values are fetched by key afterwards.
 
-**Tests.** In `PostgresStoreTest`, `norDoesAPageOfAScanInALargeTag` counts the rows that a page reads, and `aScanPassesFromLongKeysToShortOnesAndToTheNextTag` checks the order.
+**Tests.** In `PostgresStoreTest`, `aPageOfAScanInALargeTagReadsNoMoreRowsThanItNeeds` counts the rows that a page reads, and `aScanPassesFromLongKeysToShortOnesAndToTheNextTag` checks the order.
 
 **Cost.** One more index probe for each value of a scan.

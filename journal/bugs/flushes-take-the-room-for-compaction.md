@@ -1,6 +1,6 @@
 # Deletes free no room once flushes have taken the reserve
 
-Status: tried and failed. Test: `ReclaimerTest.alsoIfFlushesHaveTakenMostOfTheReserve`, which is expected to fail.
+Status: tried and failed. Test: `ReclaimerTest.deletesFreeRoomThoughFlushesHaveTakenMostOfTheReserve`, which is expected to fail.
 
 **Found by** running the script of [an earlier bug](full-disks-have-no-way-out.md) again. Three nodes fill disks of 240 MB with small values, and then the keys are deleted.
 In 2 of 7 runs every put was still refused 50 s later. With 8% of the keys left, 1 of 6 runs ended so, and two more left one node full. Nothing was lost.

@@ -1,6 +1,6 @@
 # `front setup` left a table out of memory if another role owned a partition
 
-Status: fixed. Tests: `setupKeepsATableWhosePartitionAnotherRoleOwns` and `butItPutsNoFirstTriggerOnAnotherRolesTable` in `AdministrationTest`.
+Status: fixed. Tests: `setupKeepsATableWhosePartitionAnotherRoleOwns` and `setupPutsNoFirstTriggerOnAnotherRolesTable` in `AdministrationTest`.
 
 An independent test had a superuser add a partition, and then ran setup again. Setup drops all triggers, and made them anew as the fronting role, which may not alter that partition.
 

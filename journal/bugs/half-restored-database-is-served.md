@@ -16,7 +16,7 @@ The format stays 2. A new column of `meta` says that the row must be there. The 
 A model that tested this fix restored `objects` alone, with its witness row, beside current counts. So each admission records which two tables it saw, and it is a defect if just one of them is another now.
 The record includes the server's identifier, since a fresh server may give a table its former number by chance.
 
-**Tests.** `RestoresTest.soIsOneOfTheObjectsAlone`, `RestoresTest.aRestoreThatLeftATableEmptyIsUnfit` and `soIsOneThatAViewKeptFromDroppingATable`, and `MigrationTest.anOldDumpThatWasRestoredWithoutItsRowsIsNotMigrated`.
+**Tests.** `RestoresTest.aRestoreOfTheObjectsAloneIsUnfit`, `RestoresTest.aRestoreThatLeftATableEmptyIsUnfit` and `aRestoreThatAViewKeptFromDroppingATableIsUnfit`, and `MigrationTest.anOldDumpThatWasRestoredWithoutItsRowsIsNotMigrated`.
 
 **Options.** A count of rows in `slots` would also catch a dump made with `--inserts` of which only some rows load. It needs a `count(*)` of the whole table at the upgrade, with writes held, and at each restore,
 and a drift of one would refuse a good backup for ever. It was not built then.
@@ -41,9 +41,9 @@ Telling a reload by the trigger's row, as the model proposed, would refuse for g
 
 **Older dumps.** One from 0.3.0 or earlier holds no number to compare with, and we first wrote that nothing could be done. But the tables show how they were loaded: every row is younger than the table and older than its trigger.
 If those rows come from several transactions, some may have failed, so nodes refuse the tables and ask for a load in one. That also refuses such a load that happened to be whole,
-and a table whose trigger was switched off and on with no write since, until the earlier release has written one key. `RestoresTest.oneThatHasNoCountIsFitOnlyIfItLoadsInOneTransaction` shows it.
+and a table whose trigger was switched off and on with no write since, until the earlier release has written one key. `RestoresTest.aDumpWithNoCountIsFitOnlyIfItLoadsInOneTransaction` shows it.
 
-**Tests.** `RestoresTest.aDumpOfInsertsThatLoadedInPartIsUnfit`, `aWholeDumpIsFitAfterResendsOverlapsDeletesAndSweeps` and `andOneOfItsRowsAlone`.
+**Tests.** `RestoresTest.aDumpOfInsertsThatLoadedInPartIsUnfit`, `aWholeDumpIsFitAfterResendsOverlapsDeletesAndSweeps` and `aRestoreOfTheRowsAloneIsUnfit`.
 
 **Cost.** One more small update in a commit that adds keys. One `count(*)` of `objects` at the upgrade, with writes held, and after each reload.
 
@@ -54,7 +54,7 @@ Found by a model that tested the stores. A part of a `--inserts` dump from 0.3.0
 **Fix.** It dates the table by the catalog's row for its column `ctid`, which no change of owner, grant or rewrite touches. The check for old tables with no rows had the same mistake.
 A load of which only one statement succeeded passed too, since its rows have one transaction. The 32 rows of `slots` now show that it was a dump of inserts.
 
-**Tests.** `RestoresTest.aPartOfItIsUnfitUnderANewOwnerToo` and `andIfOnlyOneOfItsStatementsLoads`.
+**Tests.** `RestoresTest.aPartOfItIsUnfitUnderANewOwnerToo` and `aDumpWithNoCountIsUnfitIfOnlyOneOfItsStatementsLoads`.
 
 **What is left.** With `--rows-per-insert` of 32 or more, or in a dump of 0.1.0, which has no `slots`, one surviving statement leaves the same rows, from one transaction, as the `COPY` of a whole, smaller dump.
 A statement that fails to parse takes no transaction number and leaves no dead row, so nothing in the database tells the two apart. The only check that refuses the one also refuses every old dump that is restored as the manual says,

@@ -33,7 +33,7 @@ At first the database stored every member, also with no rule on the table. An in
 The routine now looks at the catalog, under a lock that keeps it as it is, and stores only the last member if nobody has added anything to the table. `RefusalsTest.withNoRuleOnTheTableOnlyTheLastWriteLeavesARowVersion` shows that.
 
 A constraint or an index only judges a write. So with those, each earlier member is tried in a subtransaction that is rolled back, and PostgreSQL removes such a row version under any snapshot.
-`RefusalsTest.norDoesAConstraintLeaveALongSnapshotMoreThanThat` shows that. Each try takes a transaction id. A trigger, a rule or a foreign key that refers to the table may act on a write, which must last (`whatATriggerDoesForEachWriteLasts`).
+`RefusalsTest.aConstraintLeavesALongSnapshotOnlyTheLastWritesRowVersion` shows that. Each try takes a transaction id. A trigger, a rule or a foreign key that refers to the table may act on a write, which must last (`whatATriggerDoesForEachWriteLasts`).
 
 **No fix for a slow trigger.** It must run for each write, and a key's writes take turns. So a trigger of 3 ms allows 333 a second, whatever we do. `RefusalsTest.aHotKeysWritesPassASlowTrigger` is expected to fail.
 

@@ -12,7 +12,7 @@ Every one of those failures named the same server. It had 14 of the 72 ranges, a
 
 ## Fix
 
-A backup inherits only up to 5% above an even share. Each server then has 12 ranges (`TakeoverTest.butNoSurvivorGetsMoreThanItsShare`).
+A backup inherits only up to 5% above an even share. Each server then has 12 ranges (`TakeoverTest.noSurvivorGetsMoreThanItsShareOfADeadOwnersRanges`).
 
 ## Cost
 

@@ -23,4 +23,4 @@ Two users who act together can still get a server barred.
 
 ## Tests
 
-`PrefixesTest.norDoesItCountForMoreReadsThanThatUserMade` and `ClosedPortTest.oneUserWithPrefixesBarsAServerOnlyIfItsPortIsClosed`, and the test after each.
+`PrefixesTest.aComplaintCountsForNoMoreReadsThanItsUserMade` and `ClosedPortTest.oneUserWithPrefixesBarsAServerOnlyIfItsPortIsClosed`, and the test after each.

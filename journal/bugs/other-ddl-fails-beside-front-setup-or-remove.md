@@ -17,4 +17,4 @@ Our first two versions still failed in a new session, which waits for the table 
 
 From reading, one window is left. DDL that enters the event trigger at the very moment at which setup or remove commits may find a function gone.
 
-A later independent test found that `DETACH PARTITION CONCURRENTLY` still failed beside the last remove. It waits for the same lock in another event trigger, which we had overlooked, and which now has the same handler (`soMayAConcurrentDetach` in `DdlTest`).
+A later independent test found that `DETACH PARTITION CONCURRENTLY` still failed beside the last remove. It waits for the same lock in another event trigger, which we had overlooked, and which now has the same handler (`aConcurrentDetachMayWaitForTheLastRemove` in `DdlTest`).

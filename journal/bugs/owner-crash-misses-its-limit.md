@@ -70,10 +70,10 @@ A second model judged that this eases our first version and not the release, and
 
 ## A held test
 
-`ScenariosIT` shows the miss only by chance. `TakeoverTest.andWithinThreeSecondsThoughMessagesAreSlow` shows it in every run, and is expected to fail. It kills an owner at ten points between two renewals, while each message takes up to 200 ms. With up to 100 ms it passes, which `andWithinThreeSecondsIfMessagesTakeUpTo100Ms` requires.
+`ScenariosIT` shows the miss only by chance. `TakeoverTest.aCrashedOwnerIsReplacedWithinThreeSecondsThoughMessagesAreSlow` shows it in every run, and is expected to fail. It kills an owner at ten points between two renewals, while each message takes up to 200 ms. With up to 100 ms it passes, which `aCrashedOwnerIsReplacedWithinThreeSecondsIfMessagesTakeUpTo100Ms` requires.
 
 The abort hid two things. A run that missed the limit printed the same as one that met it, so `bin/test-all` now names the miss in its summary.
-And a leader that waited its full 6 s for a dead server would have been excused too. `TakeoverTest.alsoIfOtherServersHaveJustBeenLate` now fails then.
+And a leader that waited its full 6 s for a dead server would have been excused too. `TakeoverTest.aCrashedOwnerIsReplacedQuicklyThoughOtherServersHaveJustBeenLate` now fails then.
 
 We considered a hard limit of 6 s in place of 8. But a leader that is new, or has just heard no server for a while, rightly waits that long, so the limit would have judged the host. Nor can the line carry a mark: it would fail the runs that meet the limit, as the last three did with 2.4 to 2.8 s.
 

@@ -6,4 +6,4 @@ While an owner is down, two pages are proven to be of one instant by their tag's
 
 A higher limit only moves the edge, and lengthens each listing. A cure needs the highest tombstone of each tag to be stored, which changes the format of both stores and adds a row to each delete.
 
-`SnapshotStoriesTest.soArePagesOfATagWithManyDeletedKeys` shows it, and is expected to fail.
+`SnapshotStoriesTest.aDeadOwnersPagesOfATagWithManyDeletedKeysAreASnapshotLongBeforeItsLeaseEnds` shows it, and is expected to fail.

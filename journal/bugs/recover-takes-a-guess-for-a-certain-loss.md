@@ -27,4 +27,4 @@ A real loss needs the flag, and 25 s of waiting with it.
 
 ## Tests
 
-`LostDisksStoriesTest`: `norBesideAGroupThatHasLostAllItsDisks`, `aWordLapsesWhenAnotherNodeReports` and `aTabletWhoseArrivalIsLost...` fail without the fix.
+`LostDisksStoriesTest`: `nodesThatAreOnlyDownAreNotGivenUpBesideAGroupThatHasLostAllItsDisks`, `aWordLapsesWhenAnotherNodeReports` and `aTabletWhoseArrivalIsLost...` fail without the fix.

@@ -70,7 +70,7 @@ Under those cuts, that host's plain writes on new connections and its unwatched 
 Still open: the rest of a `MULTI` while its old connection seems open, or from a client with no handshake; a client that comes back after its marks have gone, or from another address.
 The first is the history of a program that writes on a second connection, byte for byte.
 
-Tests: `ReconnectTest`, `model/marks.pml` with seven planted bugs, and `ReadsTest.aScanPassesOverTheMarksOfGateways`.
+Tests: `ReconnectTest`, `model/marks.pml` with seven planted bugs, and `ReadsTest.aScanPassesOverTheKeysOfGateways`.
 
 ## Why no server can help Spring
 

@@ -15,4 +15,4 @@ Each lease now seals the uptime into a sequence, under a lock. A writer that giv
 
 The cost is one lock, one small file and one sequence for each lease. Any user can call the function that gives the uptime.
 
-Still open: writers sleep as before if the guard's owner is no real superuser, on other systems than Linux, and after the database has restarted. `soItDoesWhereTheUptimeCannotBeRead` is expected to fail.
+Still open: writers sleep as before if the guard's owner is no real superuser, on other systems than Linux, and after the database has restarted. `theFirstCommitAfterAnIdleOutageIsQuickWhereTheUptimeCannotBeRead` is expected to fail.

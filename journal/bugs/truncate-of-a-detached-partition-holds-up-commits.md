@@ -1,6 +1,6 @@
 # `TRUNCATE` of a detached partition held up fronted commits
 
-Status: fixed. Tests: `truncateOfADetachedPartitionEndsNoGeneration` and `itDoesIfTheSnapshotHidesThatItIsAttachedAgain` in `DdlTest`, and the model `front-ddl`.
+Status: fixed. Tests: `truncateOfADetachedPartitionEndsNoGeneration` and `truncateEndsTheGenerationIfTheSnapshotHidesThatThePartitionIsAttachedAgain` in `DdlTest`, and the model `front-ddl`.
 
 An independent test gave a detached partition to another role. Each `TRUNCATE` of it emptied the cache and held up commits for 2.3 s. `DETACH` removes the row trigger, but leaves the one for `TRUNCATE`.
 

@@ -20,4 +20,4 @@ It relies on a file system that shows a closed file's contents to the next `open
 
 **Cost.** One more small file in the folder, which earlier releases ignore.
 
-**Tests.** `PartCopierTest.alsoWhileItsSuccessorIsStillAtWork`, `norCanItRenameAManifestThatItHadReady` and `norDeleteWhatItsSuccessorFindsInTheDraft`.
+**Tests.** `PartCopierTest.aLeaderThatHasLostItsLockDeletesNothingWhileItsSuccessorIsAtWork`, `aLeaderThatHasLostItsLockCannotRenameAManifestThatItHadReady` and `aLeaderThatHasLostItsLockDeletesNothingThatItsSuccessorFindsInTheDraft`.

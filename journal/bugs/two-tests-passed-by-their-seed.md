@@ -16,7 +16,7 @@ So slow rounds meet changed keys, and the further rounds and pauses keep the rou
 We tried no fix. A later first pause, or a longer warranty, would trade this against slower snapshots or writes, and could as well only move the bad seed.
 
 `theQueueAfterAStallDrainsThoughKeysKeepChanging` now holds up to 40 seeds to the same limits, and is marked as expected to fail.
-`itMostlyDrainsAtOnceAndNeverLasts` guards what works: three of five seeds meet those limits, and all five have a normal median one second later.
+`theQueueAfterAStallMostlyDrainsAtOnceAndNeverLasts` guards what works: three of five seeds meet those limits, and all five have a normal median one second later.
 
 ## The estimate is only noisy
 

@@ -54,7 +54,7 @@ To them the rollback is a restart beside a dead server, which is one machine's p
 A second reading looked for a way round this, and found none. Cache servers could keep their mark on a disk of their own, which breaks the premise that only the database has a durable trace. But a server may die with its machine and never return,
 and the database's restart beside it must still recover unaided, so the same two histories remain. A synchronous standby has the write, but the database need not have one, and all its disks may be rolled back together.
 
-**Tests.** `HistoryTest.soIsARollbackThatLooksLikeARestart` and the three after it, `RestoresTest.noAnswerLeavesBeforeTheControllersHaveItsMark` and `aWriteThatTheyNeverRecordCountsOnlyIfTheDatabaseIsStillTheSame`.
+**Tests.** `HistoryTest.aRollbackThatLooksLikeARestartIsRefused` and the three after it, `RestoresTest.noAnswerLeavesBeforeTheControllersHaveItsMark` and `aWriteThatTheyNeverRecordCountsOnlyIfTheDatabaseIsStillTheSame`.
 
 **Cost.** One commit of the controllers in each write, install and listing from storage. Single writes through a gateway went from a median of 7 to 15 ms, on a machine at a load of over 100.
 When the controllers fall silent, those wait 500 ms once, and then each takes one more round trip to the database. The lease protocol is version 4.

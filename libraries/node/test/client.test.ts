@@ -162,7 +162,7 @@ test("a rerun does not end the process over reads that are not awaited yet", () 
   });
 });
 
-test("nor over the function's own promises", () => {
+test("a rerun does not end the process over the function's own promises", () => {
   rerunInAProcess("{unheard-helper}", async (view) => {
     for (const call of ["a", "b"].map(async (key) => (await view.get(key)).value)) {
       await call;
@@ -170,7 +170,7 @@ test("nor over the function's own promises", () => {
   });
 });
 
-test("nor over helpers that wrap the error, clean up slowly, or read after the run", () => {
+test("a rerun does not end the process over helpers that wrap the error, clean up slowly, or read after the run", () => {
   rerunInAProcess("{unheard-late}", async (view) => {
     const pause = () => new Promise((resolve) => setTimeout(resolve, 100));
     for (const call of [
@@ -186,7 +186,7 @@ test("nor over helpers that wrap the error, clean up slowly, or read after the r
   });
 });
 
-test("nor over a helper whose error names no cause", {
+test("a rerun does not end the process over a helper whose error names no cause", {
   todo: "it is like any other",
 }, () => {
   rerunInAProcess("{unheard-replaced}", async (view) => {
@@ -196,7 +196,7 @@ test("nor over a helper whose error names no cause", {
   });
 });
 
-test("nor over helpers that read on after the function has returned", {
+test("a rerun does not end the process over helpers that read on after the function has returned", {
   todo: "their rejections look like those of a caller that awaits them",
 }, () => {
   const input = `
@@ -222,7 +222,7 @@ test("a rejection of the function's own still ends the process, also in a rerun"
   throws(() => rerunInAProcess("{unheard-own}", careless), /Error: the function's own/);
 });
 
-test("so does that of other code, which a failing helper lets run", () => {
+test("a rejection of other code, which a failing helper lets run, ends the process", () => {
   const releasing = (view: Reader) => {
     let release = (): void => {};
     const lock = new Promise<void>((resolve) => {
@@ -266,7 +266,7 @@ test("the caller's own rejection ends the process, though a read has just failed
   throws(() => failInAProcess(caller), /Error: the caller's own/);
 });
 
-test("it does so even if the function never awaits it", () => {
+test("a failed step fails the snapshot even if the function never awaits it", () => {
   const deaf = (failing: Client) =>
     failing.snapshot(async (view) => {
       const bans: unknown[] = [];
@@ -277,7 +277,7 @@ test("it does so even if the function never awaits it", () => {
   match(failInAProcess(deaf), /^ReadError/);
 });
 
-test("but not if the function handles it some turns later", () => {
+test("a failed step fails no snapshot whose function handles it some turns later", () => {
   const slow = (failing: Client) =>
     failing.snapshot(async (view) => {
       const derived = view.get("a").then(String);
@@ -307,7 +307,7 @@ test("a read that fails after its function has returned is not hushed up", () =>
   throws(() => failInAProcess(hasty), /ReadError/);
 });
 
-test("nor is the failure of a caller that awaits such a read", () => {
+test("the failure of a caller that awaits a late read is not hushed up", () => {
   const caller = async (failing: Client) => {
     const main = async () => {
       const [read] = await failing.snapshot(async (view) => [view.get("a").then(String)]);

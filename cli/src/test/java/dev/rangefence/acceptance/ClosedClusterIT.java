@@ -77,7 +77,7 @@ final class ClosedClusterIT {
   }
 
   @Test
-  void itStaysClosedThroughARecoveryAndThenOpensForGood() {
+  void aClusterStaysClosedThroughARecoveryAndThenOpensForGood() {
     try (RangefenceClient stalled = loadAda(GRANTS_NAME)) {
       cli.run("backup", folder.resolve("half")).fails(3, "closed");
       cli.run("export", "--without-missing").fails(3, "closed");
@@ -163,7 +163,7 @@ final class ClosedClusterIT {
   }
 
   @Test
-  void butTheyDoIfTwoOfThemGiveAKeyAlike() throws IOException {
+  void severalFilesOpenItIfTwoOfThemGiveAKeyAlike() throws IOException {
     Path file = Files.writeString(folder.resolve("grants"), GRANTS);
 
     cli.ok("import", file, file);
@@ -187,7 +187,7 @@ final class ClosedClusterIT {
   @ExpectedToFail(
       value = "servers take any loader's writes until the cluster opens",
       withExceptions = AssertionError.class)
-  void suchARunAddsNoKeyAfterTheLastCheck() {
+  void aRunThatWakesLateAddsNoKeyAfterTheLastCheck() {
     try (RangefenceClient own = loadAda(GRANTS_NAME);
         RangefenceClient late = cluster.clientBuilder().name(Loading.CLIENT_NAME).build()) {
       Loader loader = new Loader(cluster.admin(), own, GRANTS_NAME, 1);

@@ -70,17 +70,17 @@ final class HeldSnapshotsIT {
   }
 
   @Test
-  void getAllIsNot() {
+  void getAllIsNotTorn() {
     assertWhole(reader -> SnapshotsIT.found(reader.getAll(BOTH)));
   }
 
   @Test
-  void norIsAReadInPlace() {
+  void aReadInPlaceIsNotTorn() {
     assertWhole(SnapshotsIT::inPlace);
   }
 
   @Test
-  void norAreSteps() {
+  void aReadInStepsIsNotTorn() {
     assertWhole(reader ->
         reader.snapshot(view -> SnapshotsIT.found(List.of(view.get(ADA), view.get(SECRET)))));
   }

@@ -79,7 +79,7 @@ class TwoHistoriesIT {
   }
 
   @Test
-  void soDoesACacheServerThatWasAwayWhenEveryDiskWentBack() throws IOException {
+  void aCacheServerThatWasAwayWhenEveryDiskWentBackStopsTheAbandonedHistory() throws IOException {
     cli.ok("put", KEY, "granted");
     Map<LocalNode, DiskImage> abandoned = stopAndCopy();
     cluster.up();
@@ -97,7 +97,7 @@ class TwoHistoriesIT {
   }
 
   @Test
-  void alsoIfTheSnapshotWasOfRunningMachines() throws IOException {
+  void theAbandonedHistoryStopsIfTheSnapshotWasOfRunningMachines() throws IOException {
     cli.ok("put", KEY, "granted");
     Eventually.passes(() -> assertThat(remembered()).hasSameSizeAs(keepersFiles("ledger")));
     Map<LocalNode, DiskImage> snapshot = copyDisks();

@@ -39,7 +39,7 @@ import picocli.CommandLine.Parameters;
 /**
  * Writes one view of storage (K1). A file gets its name only once it is whole, and its ends are
  * marked in case it is cut later. If the view is lost, a file starts over from a new instant. A
- * stream cannot take back its lines, so it ends without its last mark.
+ * stream cannot take back its lines, so it ends without the last line of a whole export.
  */
 @Command(name = "export", description = "Write every key, as of one instant, to a JSON Lines file.")
 public final class ExportCommand extends TargetedCommand {

@@ -87,9 +87,9 @@ record Line(
 
   /** This line as number {@code number} of an export, counted from 1. */
   Line exported(String clusterId, long number, boolean last) {
-    String mark = number == 1 ? (last ? WHOLE : BEGIN) : (last ? END : null);
-    Long count = END.equals(mark) ? number : null;
-    return new Line(key, keyBase64, value, valueBase64, version, absence, clusterId, mark, count);
+    String end = number == 1 ? (last ? WHOLE : BEGIN) : (last ? END : null);
+    Long count = END.equals(end) ? number : null;
+    return new Line(key, keyBase64, value, valueBase64, version, absence, clusterId, end, count);
   }
 
   /** The key as it is, or escaped if it is not text that can stand on one line of a terminal. */

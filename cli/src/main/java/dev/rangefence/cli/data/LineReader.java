@@ -64,7 +64,7 @@ final class LineReader {
   private final String source;
   private final boolean mayBePartial;
   private final MappingIterator<Line> lines;
-  private final ExportMarks marks = new ExportMarks();
+  private final ExportEnds ends = new ExportEnds();
   private long entries;
 
   /**
@@ -95,7 +95,7 @@ final class LineReader {
         if (fields == null) {
           throw new IllegalArgumentException("expected an object, not null");
         }
-        marks.note(fields);
+        ends.note(fields);
         if (!fields.equals(Line.NO_KEYS)) {
           entries++;
           Key key = fields.toKey();
@@ -117,7 +117,7 @@ final class LineReader {
     } catch (IllegalArgumentException e) {
       throw wrong(line, String.valueOf(e.getMessage()), e);
     }
-    String lack = mayBePartial ? null : marks.lack();
+    String lack = mayBePartial ? null : ends.lack();
     if (lack != null) {
       throw new Partial(source + " " + lack);
     }

@@ -20,7 +20,7 @@ class StorageLossesTest {
   }
 
   @Test
-  void unlessTheClusterMayNeverHaveHadAny() {
+  void aYesMayGiveUpEveryKeyIfTheClusterMayNeverHaveHadAny() {
     StorageLosses losses = new StorageLosses(null, true, () -> true);
 
     losses.requireConsent(withoutAnyGroup(Reconciliation.MAY_BE_NEW));

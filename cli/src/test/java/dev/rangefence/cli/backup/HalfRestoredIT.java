@@ -123,7 +123,7 @@ class HalfRestoredIT {
   }
 
   @Test
-  void oneThatWasAbandonedIsNeverTakenUpAgain() {
+  void aRestoreThatWasAbandonedIsNeverTakenUpAgain() {
     stopHalfway();
 
     cli.ok("restore", "--abandon");

@@ -122,7 +122,7 @@ class PartCopierTest {
   }
 
   @Test
-  void norIsOneWhoseValuesHaveRotted() throws IOException {
+  void aLayerWhoseValuesHaveRottedIsNotBuiltOn() throws IOException {
     Path values = folder.resolve(part.layers().getFirst().values().file());
     byte[] bytes = Files.readAllBytes(values);
     bytes[0] ^= 1;
@@ -160,7 +160,7 @@ class PartCopierTest {
   }
 
   @Test
-  void andWhatItHadCopiedItselfJustBefore() throws IOException {
+  void theNextRunKeepsWhatAStoppedRunHadJustCopiedItself() throws IOException {
     Draft draft = new Draft(folder, "cluster");
     draft.begin();
     try (ViewCopy copy = new ViewCopy(folder, 1, VIEW, source)) {
@@ -201,7 +201,7 @@ class PartCopierTest {
   }
 
   @Test
-  void alsoWhileItsSuccessorIsStillAtWork() throws IOException {
+  void aLeaderThatHasLostItsLockDeletesNothingWhileItsSuccessorIsAtWork() throws IOException {
     Draft cutOff = new Draft(folder, "cluster");
     Draft next = new Draft(folder, "cluster");
     next.replace(0, part);
@@ -213,7 +213,7 @@ class PartCopierTest {
   }
 
   @Test
-  void norCanItRenameAManifestThatItHadReady() throws IOException {
+  void aLeaderThatHasLostItsLockCannotRenameAManifestThatItHadReady() throws IOException {
     Path layer = folder.resolve(part.layers().getFirst().keys().file());
     Path ready = Files.createFile(layer.resolveSibling("manifest.json.1.new"));
 
@@ -223,7 +223,7 @@ class PartCopierTest {
   }
 
   @Test
-  void norDeleteWhatItsSuccessorFindsInTheDraft() throws IOException {
+  void aLeaderThatHasLostItsLockDeletesNothingThatItsSuccessorFindsInTheDraft() throws IOException {
     Draft cutOff = new Draft(folder, "cluster");
     cutOff.replace(0, part);
     cutOff.begin();

@@ -30,12 +30,12 @@ class LostTabletsTest {
   }
 
   @Test
-  void norIsOneThatChangesLeadersJustAsAnotherCountsAsLost() {
+  void aGroupThatChangesLeadersJustAsAnotherCountsAsLostIsNotLeftOut() {
     assertThat(confirm(look -> look % 40 == 0 ? "--L" : "-LL")).isEqualTo(overview("-LL"));
   }
 
   @Test
-  void norIsATabletThatMovesBetweenHealthyGroups() {
+  void aTabletThatMovesBetweenHealthyGroupsIsNotLeftOut() {
     assertThat(confirm(look -> look % 40 == 0 ? "-HL" : "-LL")).isEqualTo(overview("-LL"));
   }
 

@@ -173,7 +173,7 @@ class LineReaderTest {
   }
 
   @Test
-  void alsoThatOfTheLargestValue() throws IOException {
+  void theBase64OfTheLargestValueMayBeWrapped() throws IOException {
     byte[] value = new byte[Limits.MAX_VALUE_BYTES];
     String wrapped =
         Base64.getMimeEncoder(60, "\r\n".getBytes(UTF_8))

@@ -127,7 +127,7 @@ class OvertakenImportIT {
   /** A write that is acknowledged and not sent stands in for one whose loss was accepted. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void itDoesNotEndWellIfAWriteHasBeenLost(boolean hadAValue, @TempDir Path folder)
+  void anImportDoesNotEndWellIfAWriteHasBeenLost(boolean hadAValue, @TempDir Path folder)
       throws Exception {
     Key key = Key.of("lost-" + hadAValue);
     Path file =
@@ -147,7 +147,7 @@ class OvertakenImportIT {
   }
 
   @Test
-  void butItDoesIfItsKeysAreChangedOrDeletedBehindIt(@TempDir Path folder) throws Exception {
+  void anImportEndsWellIfItsKeysAreChangedOrDeletedBehindIt(@TempDir Path folder) throws Exception {
     Path file =
         Files.writeString(
             folder.resolve("grants"), GRANT.formatted("lee") + GRANT.formatted("max"));

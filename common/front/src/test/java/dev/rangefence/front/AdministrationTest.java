@@ -74,7 +74,7 @@ final class AdministrationTest extends Stage {
   }
 
   @Test
-  void butItPutsNoFirstTriggerOnAnotherRolesTable() throws Exception {
+  void setupPutsNoFirstTriggerOnAnotherRolesTable() throws Exception {
     owner.run("alter table grants rename to aside");
     superuser.run("create table grants(like aside); alter table grants owner to writer");
     setUp();
@@ -296,7 +296,7 @@ final class AdministrationTest extends Stage {
   @ExpectedToFail(
       value = "only a session that waits can then count the time in which the leases run out",
       withExceptions = PSQLException.class)
-  void soItDoesWhereTheUptimeCannotBeRead() throws Exception {
+  void theFirstCommitAfterAnIdleOutageIsQuickWhereTheUptimeCannotBeRead() throws Exception {
     commitAfterAnIdleOutage();
   }
 

@@ -42,7 +42,7 @@ final class CrashesTest extends Stage {
 
   @ParameterizedTest
   @ValueSource(strings = {"truncate grants", "select rangefence_front.lease(77)"})
-  void soDoesTheOriginalOnceItIsRenamedBack(String lastUse) throws Exception {
+  void theOriginalStartsAClosingOnceItIsRenamedBack(String lastUse) throws Exception {
     restoreCopy();
     setUptime(1000);
     owner.run(lastUse);

@@ -71,7 +71,8 @@ final class DdlTest extends Stage {
           create type t as (securable int, grantee text, privilege text, note text); alter table grants of t | alter type t rename attribute privilege to p cascade
           create type t as (securable int, grantee text, privilege text, note text); alter table grants of t | alter type t alter attribute privilege type char(9) cascade
           """)
-  void soDoesDdlThatDoesNotNameTheTable(String before, String ddl) throws Exception {
+  void ddlThatDoesNotNameTheTableCommitsWhileNoLeaseRuns(String before, String ddl)
+      throws Exception {
     owner.run(before);
     reopen();
     assertThat(standing().kept()).containsExactly("acl");
@@ -157,7 +158,7 @@ final class DdlTest extends Stage {
   }
 
   @Test
-  void soMayAConcurrentDetach() throws Exception {
+  void aConcurrentDetachMayWaitForTheLastRemove() throws Exception {
     owner.run(
         """
         create table other(id int) partition by list (id);
@@ -232,7 +233,8 @@ final class DdlTest extends Stage {
   }
 
   @Test
-  void itDoesIfTheSnapshotHidesThatItIsAttachedAgain() throws Exception {
+  void truncateEndsTheGenerationIfTheSnapshotHidesThatThePartitionIsAttachedAgain()
+      throws Exception {
     frontPartitions();
     owner.run("alter table parts detach partition one");
     Session old = login("owner");
@@ -390,7 +392,7 @@ final class DdlTest extends Stage {
   }
 
   @Test
-  void itWaitsAgainIfAGenerationHasOpenedSince() throws Exception {
+  void aTransactionWaitsAgainIfAGenerationHasOpenedSince() throws Exception {
     owner.run("begin; savepoint s; truncate grants; rollback to s");
     reopen();
     assertThat(standing().generation()).isNotZero();
@@ -398,7 +400,7 @@ final class DdlTest extends Stage {
   }
 
   @Test
-  void soDoesAWriterThatFindsALaterGenerationClosing() throws Exception {
+  void aWriterThatFindsALaterGenerationClosingWaitsAgain() throws Exception {
     String startClosing = "select setval('rangefence_front.state', 0)";
     relay.run(startClosing);
     owner.run("begin; " + REVOKE + "; set constraints all immediate");

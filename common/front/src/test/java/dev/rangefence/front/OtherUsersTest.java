@@ -45,7 +45,7 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  void itCannotPutOurTriggersOnItsOwnTable() throws Exception {
+  void aReadingRoleCannotPutOurTriggersOnItsOwnTable() throws Exception {
     analyst.run(OWN_TABLE);
     assertThatThrownBy(() -> analyst.run(BORROW + "changed_acl()"))
         .hasMessageContaining("only for the fronting role");
@@ -78,7 +78,7 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  void itCanNeitherEndTheGenerationNorBeTheRelay() throws Exception {
+  void aReadingRoleCanNeitherEndTheGenerationNorBeTheRelay() throws Exception {
     owner.run(
         "create table parts(id int) partition by list (id); create table one partition of parts"
             + " default");
@@ -210,7 +210,7 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  void itCannotKeepTablesOutOfMemory() throws Exception {
+  void aReadingRoleCannotKeepTablesOutOfMemory() throws Exception {
     analyst.run("begin; drop table if exists nothing");
     owner.run("truncate grants");
     reopen();
@@ -218,7 +218,7 @@ final class OtherUsersTest extends Stage {
   }
 
   @Test
-  void itsDdlUnderASnapshotFromBeforeAMigrationEndsNoGeneration() throws Exception {
+  void aReadingRolesDdlUnderASnapshotFromBeforeAMigrationEndsNoGeneration() throws Exception {
     analyst.run("begin isolation level repeatable read; select 1");
     owner.run("alter table grants alter privilege type varchar");
     reopen();

@@ -35,7 +35,7 @@ final class PlantedSchemasTest extends Stage {
 
   @ParameterizedTest
   @ValueSource(strings = {"--no-owner", "--no-acl"})
-  void itsFunctionIsNotHandedToASuperuser(String option) throws Exception {
+  void aPlantedFunctionIsNotHandedToASuperuser(String option) throws Exception {
     restoreOver(
         """
         create schema rangefence_guard; grant usage on schema rangefence_guard to public;
@@ -68,7 +68,7 @@ final class PlantedSchemasTest extends Stage {
 
   /** The database's owner may set its search path. */
   @Test
-  void norItsTypesForBuiltInOnes() throws Exception {
+  void ourCodeTakesNoPlantedTypeForABuiltInOne() throws Exception {
     superuser.run(
         """
         create table ran_as(role name); grant all on ran_as to public;
@@ -91,7 +91,7 @@ final class PlantedSchemasTest extends Stage {
   }
 
   @Test
-  void norDoesSetupTakeItsTypesAndFunctionsForBuiltInOnes() throws Exception {
+  void setupTakesNoPlantedTypeOrFunctionForABuiltInOne() throws Exception {
     owner.run(
         """
         create table ran_as(role name);
@@ -134,7 +134,7 @@ final class PlantedSchemasTest extends Stage {
   @ExpectedToFail(
       value = "the restore itself calls that function, in place of ours",
       withExceptions = AssertionError.class)
-  void norDoesARestoreTakeItsFunctionForOurs() throws Exception {
+  void aRestoreTakesNoPlantedFunctionForOurs() throws Exception {
     restoreOver(
         """
         create schema rangefence_guard;

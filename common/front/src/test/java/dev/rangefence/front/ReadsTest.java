@@ -85,7 +85,7 @@ final class ReadsTest extends Stage {
   }
 
   @Test
-  void soDoesASwapThatIsUndoneBeforeTheReadEnds() throws Exception {
+  void aSwapOfSchemasThatIsUndoneBeforeTheReadEndsStartsItAgain() throws Exception {
     frontOneOfTwoSchemas();
     addAllColumns("zz", "grants", List.of("securable"));
     rewrite("parts_of", "key like 'acl/_'", "key in ('acl/1', 'zz/2')");

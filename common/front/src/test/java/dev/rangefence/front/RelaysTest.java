@@ -62,13 +62,13 @@ final class RelaysTest extends Stage {
   }
 
   @Test
-  void oneThatWouldDoNoBetterLeavesIt() throws Exception {
+  void aServerThatWouldDoNoBetterLeavesTheSeatAlone() throws Exception {
     report(CUT_OFF);
     assertThat(relayBeside(Optional.of(CUT_OFF))).isEqualTo("cache-1");
   }
 
   @Test
-  void soDoesAServerOfAnotherCluster() throws Exception {
+  void aServerOfAnotherClusterLeavesTheSeatAlone() throws Exception {
     relay.run("select rangefence_front.tend(78, null)");
     relay.run("select rangefence_front.tend(78, ?)", CUT_OFF);
     assertThat(relayBeside(Optional.empty())).isEqualTo("cache-1");
@@ -83,7 +83,7 @@ final class RelaysTest extends Stage {
 
   /** A new relay would not know of them, and would open a generation for the next writer. */
   @Test
-  void soDoesOneWhoseDropsAreStuckForAnotherReason() throws Exception {
+  void aRelayWhoseDropsAreStuckForAnotherReasonKeepsTheSeat() throws Exception {
     report("a range has no working owner");
     assertThat(relayBeside(Optional.empty())).isEqualTo("cache-1");
   }

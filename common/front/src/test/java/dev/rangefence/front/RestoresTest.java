@@ -131,7 +131,7 @@ final class RestoresTest extends Stage {
   }
 
   @Test
-  void norDoesOneWhoRestoredOnlyTheSchema() throws Exception {
+  void aSuperuserWhoRestoredOnlyTheSchemaKeepsNoPowerOnceDemoted() throws Exception {
     Session demoted = restoreAndDemote("--no-owner", "--schema-only");
     assertThatThrownBy(() -> demoted.run(TAKE_OVER)).hasMessageContaining("must be owner");
   }
@@ -197,7 +197,7 @@ final class RestoresTest extends Stage {
   }
 
   @Test
-  void alsoThoseOfAPartitionThatWasOnceRestoredAlone() throws Exception {
+  void aCleanRestoreFindsTheTriggersOfAPartitionThatWasOnceRestoredAlone() throws Exception {
     frontPartitions();
     load(dump("--clean", "-t", "part_2"));
     assertThatACleanRestoreUndoes(Schemas.guardFor("owner"));

@@ -49,7 +49,7 @@ final class RestrictedWritersTest extends Stage {
   }
 
   @Test
-  void oneThatFiresTheDeferredTriggersLosesNoLaterKey() throws Exception {
+  void aWriterThatFiresTheDeferredTriggersLosesNoLaterKey() throws Exception {
     sweepBy("set constraints all immediate");
     long generation = standing().generation();
     write(owner, "begin;" + REVOKE + REFRESH + INSERT);
@@ -124,7 +124,7 @@ final class RestrictedWritersTest extends Stage {
   }
 
   @Test
-  void itsValueWaitsForTheDiskIfItsCommitDoesNot() throws Exception {
+  void aWritersValueWaitsForTheDiskIfItsCommitDoesNot() throws Exception {
     sweepBy(DELETE);
     write(owner, "set synchronous_commit = off; begin" + REFRESH);
     long beforeTheCommit = position("insert");
@@ -138,7 +138,7 @@ final class RestrictedWritersTest extends Stage {
   }
 
   @Test
-  void soDoesThatOfAWriterThatTurnsAsynchronousAfterItsDrop() throws Exception {
+  void theValueOfAWriterThatTurnsAsynchronousAfterItsDropWaitsForTheDisk() throws Exception {
     write(owner, "begin;" + DELETE + "; set constraints all immediate");
     owner.run("set local synchronous_commit = off; commit");
     assertThat(fill("acl/2").replicated()).isLessThanOrEqualTo(position("flush"));

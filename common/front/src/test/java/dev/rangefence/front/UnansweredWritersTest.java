@@ -32,7 +32,7 @@ final class UnansweredWritersTest extends Stage {
 
   @ParameterizedTest
   @ValueSource(strings = {REVOKE, READ_ONLY, KEYS_LOST})
-  void itWaitsWhileTheLastLeaseMayRun(String sql) throws Exception {
+  void aWriterWaitsWhileTheLastLeaseMayRun(String sql) throws Exception {
     setUptime(20_000);
     assertThat(standing().generation()).isEqualTo(generation);
     setUptime(20_229);
@@ -41,7 +41,7 @@ final class UnansweredWritersTest extends Stage {
 
   @ParameterizedTest
   @ValueSource(strings = {REVOKE, READ_ONLY, KEYS_LOST})
-  void itDoesNotWaitOnceThatHasRunOut(String sql) throws Exception {
+  void aWriterDoesNotWaitOnceTheLastLeaseHasRunOut(String sql) throws Exception {
     setUptime(10_230);
     admin.status(); // It takes no lease.
     holdClosings();
@@ -86,7 +86,7 @@ final class UnansweredWritersTest extends Stage {
   }
 
   @Test
-  void itThenWaitsForNoDump() throws Exception {
+  void aReadOnlyCommitWaitsForNoDump() throws Exception {
     logAllDdl();
     superuser.run(AS_A_DUMP);
     assertThat(commitOrWait(READ_ONLY)).isCompleted();
@@ -94,7 +94,7 @@ final class UnansweredWritersTest extends Stage {
   }
 
   @Test
-  void itAlsoCommitsIfTheGuardIsNoRealSuperuser() throws Exception {
+  void aReadOnlyWriterCommitsIfTheGuardIsNoRealSuperuser() throws Exception {
     logAllDdl();
     superuser.run("alter function rangefence_guard.trip_unseen security invoker");
     owner.run(READ_ONLY);
@@ -105,7 +105,7 @@ final class UnansweredWritersTest extends Stage {
   @ExpectedToFail(
       value = "it then needs CLUSTER, which waits for the dump's lock",
       withExceptions = AssertionError.class)
-  void norDoesItThenWaitForADump() throws Exception {
+  void aReadOnlyCommitWaitsForNoDumpIfTheGuardIsNoRealSuperuser() throws Exception {
     logAllDdl();
     superuser.run("alter function rangefence_guard.trip_unseen security invoker");
     superuser.run(AS_A_DUMP);
@@ -113,7 +113,7 @@ final class UnansweredWritersTest extends Stage {
   }
 
   @Test
-  void itLeavesTheEventTriggersOn() throws Exception {
+  void aReadOnlyCommitLeavesTheEventTriggersOn() throws Exception {
     logAllDdl();
     owner.run("begin;" + REVOKE + "; set transaction read only; set constraints all immediate");
     assertThat(owner.text("show event_triggers")).contains("on");

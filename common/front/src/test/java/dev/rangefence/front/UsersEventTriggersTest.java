@@ -43,7 +43,7 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  void oneThatWritesAFrontedTableDoesNotHaveTheRelayWaitForItself() throws Exception {
+  void aTriggerThatWritesAFrontedTableDoesNotHaveTheRelayWaitForItself() throws Exception {
     weakenTheGuard();
     rewrite("patience", "01:00:00", "0");
     reopenUnder(WRITE, "enable");
@@ -52,7 +52,7 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  void oneThatIsEnabledAlwaysMayBeAlteredDuringAnOpening() throws Exception {
+  void anAlwaysEnabledTriggerMayBeAlteredDuringAnOpening() throws Exception {
     relay.run("begin");
     reopenUnder("null", "enable always");
     CompletableFuture<Void> alter = begin(login("rangefence"), "alter event trigger audit disable");
@@ -63,7 +63,7 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  void orJustBeforeOne() throws Exception {
+  void anAlwaysEnabledTriggerMayBeAlteredJustBeforeAnOpening() throws Exception {
     reopenUnder("insert into public.ddl_log values (tg_tag)", "enable always");
     owner.run("truncate grants");
     Session other = login("rangefence");
@@ -98,14 +98,14 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  void oneThatAuditsFindsItsTable() throws Exception {
+  void anAuditingTriggerFindsItsTable() throws Exception {
     weakenTheGuard();
     reopenUnder("insert into ddl_log values (tg_tag)", "enable always");
     assertThat(standing().kept()).containsExactly("acl");
   }
 
   @Test
-  void soItDoesInEachCommand() throws Exception {
+  void anAuditingTriggerFindsItsTableInEachCommand() throws Exception {
     reopenUnder("insert into ddl_log values (tg_tag)", "enable");
     addAllColumns("names", "grants", List.of("grantee"));
     admin.pause("acl");
@@ -119,7 +119,7 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  void itKeepsNoNewPartitionFromItsTriggers() throws Exception {
+  void anAuditingTriggerKeepsNoNewPartitionFromOurTriggers() throws Exception {
     owner.run("create table parts(id int) partition by list (id)");
     addAllColumns("parts", "parts", List.of("id"));
     reopenUnder("insert into ddl_log values (tg_tag)", "enable");
@@ -130,7 +130,7 @@ final class UsersEventTriggersTest extends Stage {
 
   @ParameterizedTest
   @ValueSource(strings = {"enable", "enable always"})
-  void itFindsItsTableInSetupToo(String enabled) throws Exception {
+  void anAuditingTriggerFindsItsTableInSetup(String enabled) throws Exception {
     reopenUnder("insert into ddl_log values (tg_tag)", enabled);
     setUp();
     assertThat(admin.status().tables()).hasSize(1);
@@ -152,7 +152,7 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  void oneThatRefusesAllDdlHoldsUpNoCommit() throws Exception {
+  void aTriggerThatRefusesAllDdlHoldsUpNoCommit() throws Exception {
     weakenTheGuard();
     reopenUnder("raise 'schema freeze'", "enable always");
     assertThat(standing().generation()).isZero();
@@ -170,7 +170,7 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  void oneThatRefusesAllDdlKeepsNoTableOutOfMemory() throws Exception {
+  void aTriggerThatRefusesAllDdlKeepsNoTableOutOfMemory() throws Exception {
     reopenUnder("raise 'schema freeze'", "enable");
     assertThat(standing().kept()).containsExactly("acl");
     assertThat(write(owner, "insert into grants values (3)")).containsExactly("acl/3");
@@ -181,7 +181,7 @@ final class UsersEventTriggersTest extends Stage {
   }
 
   @Test
-  void norDoesOneThatIsEnabledAlways() throws Exception {
+  void anAlwaysEnabledTriggerKeepsNoTableOutOfMemory() throws Exception {
     reopenUnder("raise 'schema freeze'", "enable always");
     assertThat(standing().kept()).containsExactly("acl");
   }

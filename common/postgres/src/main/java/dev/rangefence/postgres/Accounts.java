@@ -1,6 +1,6 @@
 package dev.rangefence.postgres;
 
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -39,35 +39,36 @@ final class Accounts {
 
   private Accounts() {}
 
-  static boolean cover(Connection connection, long instance, CommitMark mark) throws SQLException {
-    for (int rise = 0; rise <= CommitMark.RISE_WITHIN_ADMISSION; rise++) {
-      if (has(connection, instance, mark.withLastAdmission(mark.lastAdmission() + rise))) {
+  static boolean cover(Connection connection, long instance, CommitLevel level)
+      throws SQLException {
+    for (int rise = 0; rise <= CommitLevel.RISE_WITHIN_ADMISSION; rise++) {
+      if (has(connection, instance, level.withLastAdmission(level.lastAdmission() + rise))) {
         return true;
       }
     }
     return false;
   }
 
-  static boolean add(Connection connection, long instance, CommitMark mark) throws SQLException {
+  static boolean add(Connection connection, long instance, CommitLevel level) throws SQLException {
     try (PreparedStatement insert = connection.prepareStatement(ADD)) {
-      bind(insert, instance, mark);
+      bind(insert, instance, level);
       return insert.execute();
     }
   }
 
-  private static boolean has(Connection connection, long instance, CommitMark mark)
+  private static boolean has(Connection connection, long instance, CommitLevel level)
       throws SQLException {
     try (PreparedStatement query = SessionSettings.query(connection, HAS)) {
-      bind(query, instance, mark);
+      bind(query, instance, level);
       ResultSet row = SessionSettings.rows(query);
       return row.next() && row.getBoolean(1);
     }
   }
 
-  private static void bind(PreparedStatement statement, long instance, CommitMark mark)
+  private static void bind(PreparedStatement statement, long instance, CommitLevel level)
       throws SQLException {
-    statement.setLong(1, mark.lastAdmission());
-    statement.setObject(2, mark.counts().stream().mapToLong(Long::longValue).toArray());
+    statement.setLong(1, level.lastAdmission());
+    statement.setObject(2, level.counts().stream().mapToLong(Long::longValue).toArray());
     statement.setLong(3, instance);
   }
 }

@@ -34,7 +34,7 @@ final class AdoptionNote {
 
   /** Tables that were never admitted hold nothing, so there is no choice to make yet. */
   static boolean allows(Connection toPrimary, Instance found) throws SQLException {
-    return found.mark().lastAdmission() == 0 || isOn(toPrimary);
+    return found.level().lastAdmission() == 0 || isOn(toPrimary);
   }
 
   static void write(Connection toPrimary, long instance) throws SQLException {

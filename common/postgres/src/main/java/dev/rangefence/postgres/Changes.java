@@ -9,7 +9,7 @@ import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -39,7 +39,7 @@ final class Changes {
   }
 
   /** The results of one durable commit, in the order of its requests. */
-  record Committed<R>(List<R> results, CommitMark mark) {}
+  record Committed<R>(List<R> results, CommitLevel level) {}
 
   private enum Kind {
     DONE,
@@ -83,7 +83,7 @@ final class Changes {
         sent += runs.get(run).writes().size();
         results[run] = ofWrite(commit.results().get(sent - 1));
       }
-      return new Committed<>(List.of(results), commit.mark());
+      return new Committed<>(List.of(results), commit.level());
     }
   }
 
@@ -94,7 +94,7 @@ final class Changes {
       call.setObject(6, installs.stream().mapToLong(each -> each.holder().value()).toArray());
       Committed<Outcome> commit = commit(session, call);
       return new Committed<>(
-          commit.results().stream().map(Changes::ofInstall).toList(), commit.mark());
+          commit.results().stream().map(Changes::ofInstall).toList(), commit.level());
     }
   }
 
@@ -138,7 +138,7 @@ final class Changes {
               new Interval(numbers.get(i + 1), numbers.get(i + 2)),
               new Token(numbers.get(i + 3))));
     }
-    return new Committed<>(outcomes, session.markOf(row.getLong(1)));
+    return new Committed<>(outcomes, session.levelOf(row.getLong(1)));
   }
 
   private static WriteResult ofWrite(Outcome outcome) {

@@ -1,6 +1,6 @@
 package dev.rangefence.postgres;
 
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,13 +18,13 @@ final class CommitWatch {
   /** A controller that no longer leads makes no review that could end its verdict. */
   private static final Duration VERDICT_TERM = Duration.ofSeconds(3);
 
-  private final Lane<Long, CommitMark> probes;
+  private final Lane<Long, CommitLevel> probes;
   private final AtomicInteger reviewsSinceCommit = new AtomicInteger();
   private long watched;
-  private Lane.@Nullable Job<Long, CommitMark> probe;
+  private Lane.@Nullable Job<Long, CommitLevel> probe;
   private volatile @Nullable Long stalledAtNanos;
 
-  CommitWatch(Lane<Long, CommitMark> probes) {
+  CommitWatch(Lane<Long, CommitLevel> probes) {
     this.probes = probes;
   }
 

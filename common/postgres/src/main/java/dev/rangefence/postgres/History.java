@@ -2,7 +2,7 @@ package dev.rangefence.postgres;
 
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterId;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.sql.Connection;
@@ -82,15 +82,15 @@ final class History {
                 + " Then restore this cluster's tables, or wipe the controllers' folders to go on"
                 + " with these");
       }
-      CommitMark mark = new CommitMark(row.getLong(6), SqlSession.numbers(row.getArray(7)));
-      return new Instance(row.getLong(4), row.getLong(5), mark);
+      CommitLevel level = new CommitLevel(row.getLong(6), SqlSession.numbers(row.getArray(7)));
+      return new Instance(row.getLong(4), row.getLong(5), level);
     }
   }
 
   /** See {@link dev.rangefence.store.history.RestorableStore#compare}. */
-  static Sighting compare(Connection connection, Sighting seen, CommitMark wanted)
+  static Sighting compare(Connection connection, Sighting seen, CommitLevel wanted)
       throws SQLException {
-    if (!(seen instanceof Instance found) || !found.mark().isPastAdmissionOf(wanted)) {
+    if (!(seen instanceof Instance found) || !found.level().isPastAdmissionOf(wanted)) {
       return seen;
     }
     try (PreparedStatement query = SessionSettings.query(connection, ADMISSION_UP_TO)) {
@@ -98,7 +98,7 @@ final class History {
       query.setLong(2, wanted.lastAdmission());
       ResultSet row = SessionSettings.rows(query);
       row.next();
-      CommitMark shared = found.mark().withLastAdmission(row.getLong(1));
+      CommitLevel shared = found.level().withLastAdmission(row.getLong(1));
       return new Instance(found.id(), found.lineage(), shared);
     }
   }
@@ -144,8 +144,8 @@ final class History {
 
   private static Instance admitted(PreparedStatement call, long life) throws SQLException {
     ResultSet row = Procedures.commit(call);
-    CommitMark mark = new CommitMark(life, SqlSession.numbers(row.getArray(3)));
-    return new Instance(row.getLong(1), row.getLong(2), mark);
+    CommitLevel level = new CommitLevel(life, SqlSession.numbers(row.getArray(3)));
+    return new Instance(row.getLong(1), row.getLong(2), level);
   }
 
   static boolean isAt(Connection connection, long instance) throws SQLException {
@@ -161,16 +161,16 @@ final class History {
   }
 
   /** Makes a commit that changes nothing, and that hangs without the synchronous standby. */
-  static CommitMark probeStandbys(SqlSession session) throws SQLException {
+  static CommitLevel probeStandbys(SqlSession session) throws SQLException {
     try (PreparedStatement call = session.prepare("call rangefence.reach_standbys(?,?,0)")) {
-      return session.markOf(Procedures.commit(call).getArray(1));
+      return session.levelOf(Procedures.commit(call).getArray(1));
     }
   }
 
-  /** Returns a mark that the standby has, and that covers all that was visible before the call. */
-  static CommitMark confirm(SqlSession session) throws SQLException {
+  /** Returns a level that the standby has, and that covers all that was visible before the call. */
+  static CommitLevel confirm(SqlSession session) throws SQLException {
     try (PreparedStatement call = session.prepare("call rangefence.confirm(?,?)")) {
-      return session.markOf(Procedures.commit(call).getArray(1));
+      return session.levelOf(Procedures.commit(call).getArray(1));
     }
   }
 

@@ -2,7 +2,7 @@ package dev.rangefence.postgres;
 
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.history.Choice;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Sighting;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -34,8 +34,8 @@ final class HostSurvey {
   /** Of two adopted ones with the same commits, that on the later timeline was adopted last. */
   private static final Comparator<Answer> BY_PROGRESS =
       Comparator.comparing(Answer::adopted)
-          .thenComparingLong(each -> each.mark().lastAdmission())
-          .thenComparingLong(each -> CommitMark.NONE.commitsBehind(each.mark()))
+          .thenComparingLong(each -> each.level().lastAdmission())
+          .thenComparingLong(each -> CommitLevel.NONE.commitsBehind(each.level()))
           .thenComparing(Answer::timeline);
 
   /**
@@ -46,7 +46,7 @@ final class HostSurvey {
    */
   private record Answer(
       int host,
-      CommitMark mark,
+      CommitLevel level,
       boolean hadStandby,
       String timeline,
       boolean stalled,
@@ -54,7 +54,7 @@ final class HostSurvey {
       boolean adopted,
       @Nullable String failure) {
     static Answer none(int host, String why) {
-      return new Answer(host, CommitMark.NONE, false, "", false, List.of(), false, why);
+      return new Answer(host, CommitLevel.NONE, false, "", false, List.of(), false, why);
     }
 
     boolean isStandby() {
@@ -62,9 +62,9 @@ final class HostSurvey {
     }
 
     /** Only under one admission are equal counts the same commits, as only one instance writes. */
-    boolean mayHaveMoreThan(CommitMark other) {
+    boolean mayHaveMoreThan(CommitLevel other) {
       return failure == null
-          && !(other.ofLastAdmission().equals(mark.ofLastAdmission()) && other.covers(mark));
+          && !(other.ofLastAdmission().equals(level.ofLastAdmission()) && other.covers(level));
     }
   }
 
@@ -102,7 +102,7 @@ final class HostSurvey {
   Choice compareWith(Sighting seen, long stamp) {
     if (!(seen instanceof Sighting.Instance found)) {
       return Choice.undisputed(seen);
-    } else if (latest().filter(it -> it.mayHaveMoreThan(found.mark())).isPresent()) {
+    } else if (latest().filter(it -> it.mayHaveMoreThan(found.level())).isPresent()) {
       // One failed login leads to another host.
       return Choice.undisputed(
           new Sighting.Unreachable("the latest primary has stopped answering"));
@@ -118,7 +118,7 @@ final class HostSurvey {
     List<String> ahead =
         answers.stream()
             .filter(each ->
-                each.mayHaveMoreThan(found.mark())
+                each.mayHaveMoreThan(found.level())
                     || (each.isStandby() && !each.stamps().contains(stamp)))
             .map(each -> hosts.nameOf(each.host()))
             .toList();
@@ -138,10 +138,10 @@ final class HostSurvey {
       if (!row.next() || !id.toString().equals(row.getString(1))) {
         return Answer.none(host, "its tables are not this cluster's");
       }
-      CommitMark mark = new CommitMark(row.getLong(2), SqlSession.numbers(row.getArray(3)));
+      CommitLevel level = new CommitLevel(row.getLong(2), SqlSession.numbers(row.getArray(3)));
       return new Answer(
           host,
-          mark,
+          level,
           row.getBoolean(4),
           row.getString(5),
           row.getBoolean(6),

@@ -84,14 +84,14 @@ final class Lanes implements AutoCloseable {
     return value == null ? 0 : value.length();
   }
 
-  /** A commit that returns after the gate has closed is in no reported mark, so it is in doubt. */
+  /** A commit that returns after the gate has closed is in no reported level, so it is in doubt. */
   private <R> List<Unconfirmed<R>> pass(SqlSession session, Committed<R> commit)
       throws SQLException {
-    if (!gate.confirm(session.instance(), commit.mark())) {
+    if (!gate.confirm(session.instance(), commit.level())) {
       throw new SQLException("the database changed during a commit");
     }
     return commit.results().stream()
-        .map(result -> new Unconfirmed<>(result, session.instance(), commit.mark()))
+        .map(result -> new Unconfirmed<>(result, session.instance(), commit.level()))
         .toList();
   }
 

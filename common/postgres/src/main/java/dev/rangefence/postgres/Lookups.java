@@ -14,7 +14,7 @@ import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -32,7 +32,7 @@ final class Lookups {
    *
    * @param restsOn null if that may be any commit: a key that a page leaves out leaves no trace
    */
-  record Unconfirmed<A>(A answer, long instance, @Nullable CommitMark restsOn) {}
+  record Unconfirmed<A>(A answer, long instance, @Nullable CommitLevel restsOn) {}
 
   /**
    * @param stamped whether to look at the position's tombstones too
@@ -131,7 +131,8 @@ final class Lookups {
               value == null
                   ? Stored.ABSENT
                   : new Stored(new Version(rows.getLong(1)), toValue.apply(value));
-          found.add(new Unconfirmed<>(stored, session.instance(), session.markOf(rows.getLong(4))));
+          found.add(
+              new Unconfirmed<>(stored, session.instance(), session.levelOf(rows.getLong(4))));
         }
       }
     }
@@ -142,7 +143,7 @@ final class Lookups {
     try (PreparedStatement query = session.query(STAMPS)) {
       setKeys(query, 3, keys);
       List<Stamp> stamps = new ArrayList<>();
-      CommitMark restsOn = CommitMark.NONE;
+      CommitLevel restsOn = CommitLevel.NONE;
       try (ResultSet rows = SessionSettings.rows(query)) {
         while (rows.next()) {
           Version version = new Version(rows.getLong(2));
@@ -150,7 +151,7 @@ final class Lookups {
               rows.getBoolean(1)
                   ? Stamp.ofValue(version)
                   : Stamp.ofAbsence(version, new Token(rows.getLong(4))));
-          restsOn = restsOn.max(session.markOf(rows.getLong(3)));
+          restsOn = restsOn.max(session.levelOf(rows.getLong(3)));
         }
       }
       return new Unconfirmed<>(stamps, session.instance(), restsOn);
@@ -165,7 +166,7 @@ final class Lookups {
       query.setLong(5, holding.holder().value());
       try (ResultSet rows = SessionSettings.rows(query)) {
         rows.next();
-        return new Unconfirmed<>(rows.getBoolean(1), session.instance(), CommitMark.NONE);
+        return new Unconfirmed<>(rows.getBoolean(1), session.instance(), CommitLevel.NONE);
       }
     }
   }

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
 import dev.rangefence.core.link.ClusterId;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
@@ -57,13 +57,14 @@ final class OtherPrimaries {
         || AdoptionNote.allows(toPrimary, found);
   }
 
-  /** Turns to an adopted primary that lacks nothing of {@code mark}. */
-  CompletableFuture<Boolean> turnToOneWith(CommitMark mark, Gate gate, ClusterId id) {
+  /** Turns to an adopted primary that lacks nothing of {@code level}. */
+  CompletableFuture<Boolean> turnToOneWith(CommitLevel level, Gate gate, ClusterId id) {
     return turnToOneThat(
         id,
         (connection, found) ->
             mayBeUsed(connection, found, gate)
-                && History.compare(connection, found, mark).inLifeOf(mark).objection(mark) == null);
+                && History.compare(connection, found, level).inLifeOf(level).objection(level)
+                    == null);
   }
 
   /** The adopted one may lack commits. It must be seen all the same, for that loss to be told. */
@@ -113,7 +114,7 @@ final class OtherPrimaries {
 
   /** See {@link dev.rangefence.store.history.RestorableStore#adopt}. Completes on any thread. */
   CompletableFuture<Sighting> adopt(
-      String name, CommitMark wanted, Gate gate, Inspector.Inspection<Sighting> look) {
+      String name, CommitLevel wanted, Gate gate, Inspector.Inspection<Sighting> look) {
     List<Integer> meant = hosts.named(name);
     if (meant.stream().map(hosts::nameOf).distinct().count() != 1) {
       String all = IntStream.range(0, hosts.count()).mapToObj(hosts::nameOf).collect(joining(", "));

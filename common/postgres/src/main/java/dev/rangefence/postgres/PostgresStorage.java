@@ -12,7 +12,7 @@ import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.history.Choice;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
@@ -180,13 +180,13 @@ public final class PostgresStorage implements ExternalStorage {
     ClusterId id = History.clusterId(connection);
     Sighting seen = History.look(connection, cluster, id);
     if (!(seen instanceof Sighting.Instance instance)) {
-      throw new UnfitDatabaseException(String.valueOf(seen.objection(CommitMark.NONE)));
+      throw new UnfitDatabaseException(String.valueOf(seen.objection(CommitLevel.NONE)));
     }
     prepared = instance.id();
     tie = new Tie(id, tie.lanes());
     lanes()
         .gate
-        .openOnTrial(new Ruling.Open(instance.id(), CommitMark.of(instance.mark().life(), 0, 0)));
+        .openOnTrial(new Ruling.Open(instance.id(), CommitLevel.of(instance.level().life(), 0, 0)));
   }
 
   @Override
@@ -229,13 +229,13 @@ public final class PostgresStorage implements ExternalStorage {
   }
 
   /**
-   * It also has new commits confirmed, so that reads seldom wait for that, and so that the mark
+   * It also has new commits confirmed, so that reads seldom wait for that, and so that the level
    * here keeps up with what other processes acknowledge. Completes on any thread.
    */
   CompletableFuture<Sighting> look() {
     Tie current = tie;
     Lanes lanes = current.lanes();
-    CommitMark wanted = lanes.gate.mark();
+    CommitLevel wanted = lanes.gate.level();
     return inspect(current.id())
         .thenCompose(seen ->
             turnIfLacking(seen, wanted, current.id())
@@ -243,14 +243,15 @@ public final class PostgresStorage implements ExternalStorage {
         .thenApply(sighting -> {
           lanes.gate.note(sighting);
           if (sighting instanceof Sighting.Instance found
-              && !lanes.gate.mayShow(found.id(), found.mark())) {
+              && !lanes.gate.mayShow(found.id(), found.level())) {
             lanes.confirmations.offerIfIdle(found.id());
           }
           return sighting;
         });
   }
 
-  private CompletableFuture<Boolean> turnIfLacking(Sighting seen, CommitMark wanted, ClusterId id) {
+  private CompletableFuture<Boolean> turnIfLacking(
+      Sighting seen, CommitLevel wanted, ClusterId id) {
     Gate gate = lanes().gate;
     if (seen instanceof Sighting.Unreachable(_, boolean unadopted) && unadopted) {
       return others.turnToAdopted(gate, id);
@@ -271,7 +272,7 @@ public final class PostgresStorage implements ExternalStorage {
         : completedFuture(false);
   }
 
-  CompletableFuture<Sighting> adopt(String host, CommitMark wanted) {
+  CompletableFuture<Sighting> adopt(String host, CommitLevel wanted) {
     ClusterId id = tie.id();
     return others.adopt(
         host, wanted, lanes().gate, connection -> History.look(connection, cluster, id));
@@ -302,8 +303,8 @@ public final class PostgresStorage implements ExternalStorage {
   }
 
   /** Completes on any thread. */
-  CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted) {
-    return seen instanceof Sighting.Instance found && found.mark().isPastAdmissionOf(wanted)
+  CompletableFuture<Sighting> compare(Sighting seen, CommitLevel wanted) {
+    return seen instanceof Sighting.Instance found && found.level().isPastAdmissionOf(wanted)
         ? inspector
             .submit(connection -> History.compare(connection, seen, wanted))
             .exceptionally(PostgresStorage::unseen)
@@ -360,7 +361,7 @@ public final class PostgresStorage implements ExternalStorage {
 
   private Sighting unadopted(Connection connection, Sighting.Instance found) throws SQLException {
     String host = Hosts.nameOf(connection);
-    CommitMark wanted = lanes().gate.mark();
+    CommitLevel wanted = lanes().gate.level();
     boolean lacks =
         History.compare(connection, found, wanted).inLifeOf(wanted).objection(wanted) != null;
     return new Sighting.Unreachable(

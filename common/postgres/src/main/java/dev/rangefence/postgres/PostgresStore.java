@@ -27,7 +27,7 @@ import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.WriteResult.Reason;
 import dev.rangefence.store.history.Choice;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Sighting;
@@ -189,20 +189,20 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
-  public CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted) {
+  public CompletableFuture<Sighting> compare(Sighting seen, CommitLevel wanted) {
     return storage.compare(seen, wanted).thenApplyAsync(Function.identity(), loop);
   }
 
   @Override
-  public CompletableFuture<Boolean> accountsFor(long instance, CommitMark mark) {
+  public CompletableFuture<Boolean> accountsFor(long instance, CommitLevel level) {
     return orUnavailable(
-        storage.inspector.submit(connection -> Accounts.cover(connection, instance, mark)), loop);
+        storage.inspector.submit(connection -> Accounts.cover(connection, instance, level)), loop);
   }
 
   @Override
-  public CompletableFuture<?> giveUp(long instance, CommitMark mark) {
+  public CompletableFuture<?> giveUp(long instance, CommitLevel level) {
     return orUnavailable(
-        storage.inspector.submit(connection -> Accounts.add(connection, instance, mark)), loop);
+        storage.inspector.submit(connection -> Accounts.add(connection, instance, level)), loop);
   }
 
   @Override
@@ -247,7 +247,7 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
-  public CompletableFuture<Sighting> adopt(String host, CommitMark wanted) {
+  public CompletableFuture<Sighting> adopt(String host, CommitLevel wanted) {
     return storage.adopt(host, wanted).thenApplyAsync(Function.identity(), loop);
   }
 
@@ -286,7 +286,7 @@ final class PostgresStore implements RestorableStore {
   }
 
   private CompletableFuture<?> confirm(Lanes lanes, Unconfirmed<?> seen) {
-    CommitMark restsOn = seen.restsOn();
+    CommitLevel restsOn = seen.restsOn();
     if (restsOn != null && lanes.gate.mayShow(seen.instance(), restsOn)) {
       return completedFuture(null);
     }
@@ -299,7 +299,7 @@ final class PostgresStore implements RestorableStore {
 
   /** Fails unless the controllers record what the answer rests on (H8). */
   private <A> CompletableFuture<A> afterRecord(Lanes lanes, Unconfirmed<A> seen) {
-    CommitMark restsOn = seen.restsOn() == null ? lanes.gate.mark() : seen.restsOn();
+    CommitLevel restsOn = seen.restsOn() == null ? lanes.gate.level() : seen.restsOn();
     CompletableFuture<Boolean> recorded = lanes.gate.whenRecorded(seen.instance(), restsOn);
     if (recorded.getNow(false)) {
       return completedFuture(seen.answer());

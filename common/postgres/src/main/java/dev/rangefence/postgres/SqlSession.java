@@ -1,6 +1,6 @@
 package dev.rangefence.postgres;
 
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Ruling;
 import java.sql.Array;
 import java.sql.Connection;
@@ -22,7 +22,7 @@ record SqlSession(Connection connection, Ruling.Open ruling) implements AutoClos
 
   private PreparedStatement withRuling(PreparedStatement statement) throws SQLException {
     statement.setLong(1, ruling.instance());
-    statement.setObject(2, ruling.mark().counts().stream().mapToLong(Long::longValue).toArray());
+    statement.setObject(2, ruling.level().counts().stream().mapToLong(Long::longValue).toArray());
     return statement;
   }
 
@@ -30,14 +30,14 @@ record SqlSession(Connection connection, Ruling.Open ruling) implements AutoClos
     return ruling.instance();
   }
 
-  /** The mark of one commit, by the id that {@code rangefence.take_slot} gave it. */
-  CommitMark markOf(long commitId) {
-    return CommitMark.of(
-        ruling.mark().life(), (int) (commitId % CommitMark.SLOTS), commitId / CommitMark.SLOTS);
+  /** The level of one commit, by the id that {@code rangefence.take_slot} gave it. */
+  CommitLevel levelOf(long commitId) {
+    return CommitLevel.of(
+        ruling.level().life(), (int) (commitId % CommitLevel.SLOTS), commitId / CommitLevel.SLOTS);
   }
 
-  CommitMark markOf(Array counts) throws SQLException {
-    return new CommitMark(ruling.mark().life(), numbers(counts));
+  CommitLevel levelOf(Array counts) throws SQLException {
+    return new CommitLevel(ruling.level().life(), numbers(counts));
   }
 
   static List<Long> numbers(Array array) throws SQLException {

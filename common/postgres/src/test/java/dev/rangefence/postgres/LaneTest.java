@@ -13,7 +13,7 @@ import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import java.io.IOException;
@@ -33,7 +33,7 @@ import org.postgresql.PGConnection;
 class LaneTest {
   @Test
   void aRequestNeverGoesUnderARulingFromBeforeItCame(@TempDir Path folder) throws IOException {
-    Gate gate = new Gate(new Ruling.Open(1, CommitMark.NONE));
+    Gate gate = new Gate(new Ruling.Open(1, CommitLevel.NONE));
     CompletableFuture<Void> connecting = new CompletableFuture<>();
     CompletableFuture<Void> mayConnect = new CompletableFuture<>();
     try (LocalPostgres server = Servers.start(folder.resolve("data"))) {
@@ -51,7 +51,7 @@ class LaneTest {
           Lane<String, Long> lane = new Lane<>("test", 1, sessions, whichInstance, _ -> 1)) {
         Lane.Job<String, Long> early = lane.offer("early");
         connecting.join();
-        gate.follow(new Ruling.Open(2, CommitMark.NONE));
+        gate.follow(new Ruling.Open(2, CommitLevel.NONE));
         Lane.Job<String, Long> late = lane.offer("late");
         mayConnect.complete(null);
 
@@ -96,7 +96,7 @@ class LaneTest {
     try (LocalPostgres server = Servers.start(folder.resolve("data"));
         SqlSessions sessions =
             new SqlSessions(
-                new Gate(new Ruling.Open(1, CommitMark.NONE)),
+                new Gate(new Ruling.Open(1, CommitLevel.NONE)),
                 () -> Connections.pool(Connections.to(server.url(), null), 1),
                 () -> null);
         Lane<Boolean, Integer> lane = new Lane<>("test", 1, sessions, whichSession, _ -> 1)) {
@@ -120,7 +120,7 @@ class LaneTest {
     try (LocalPostgres server = Servers.start(folder.resolve("data"));
         SqlSessions sessions =
             new SqlSessions(
-                new Gate(new Ruling.Open(1, CommitMark.NONE)),
+                new Gate(new Ruling.Open(1, CommitLevel.NONE)),
                 () -> Connections.pool(Connections.to(server.url(), null), 1),
                 () -> null);
         Lane<String, List<String>> lane = new Lane<>("test", 1, sessions, whichBatch, _ -> 1)) {

@@ -103,7 +103,7 @@ class MaintenanceTest {
   void anIndexThatIsDroppedIsMissingAndNobodyIsToldToDropMore() {
     server.sql("drop index rangefence.tombstones");
 
-    assertThat(node.look().objection(node.store.gate().mark()))
+    assertThat(node.look().objection(node.store.gate().level()))
         .contains("lacks tombstones")
         .doesNotContain("drop");
   }
@@ -148,7 +148,7 @@ class MaintenanceTest {
   }
 
   @Test
-  void butNotForAUserThatDoesNotExist() {
+  void aCacheServerDoesNotWaitForAUserThatDoesNotExist() {
     PostgresStorage storage = PostgresStorage.at(server.url() + "x", null, "alpha");
 
     assertThatThrownBy(() -> storage.startOrAwait(false)).hasMessageContaining("rangefencex");

@@ -11,7 +11,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -139,7 +139,7 @@ class MigrationTest {
 
       loadFormat1();
 
-      assertThat(node.look().objection(node.store.gate().mark())).contains("accept-loss");
+      assertThat(node.look().objection(node.store.gate().level())).contains("accept-loss");
       assertThat(server.sql(ALL_OF_FORMAT_1)).isEqualTo(contents);
     }
   }
@@ -154,7 +154,7 @@ class MigrationTest {
     try (Node node = new Node(server.url(), cluster)) {
       server.runClient("psql", "-q", "-f", "dump", "postgres");
 
-      assertThat(node.look().objection(CommitMark.NONE)).contains("in one transaction");
+      assertThat(node.look().objection(CommitLevel.NONE)).contains("in one transaction");
     }
   }
 

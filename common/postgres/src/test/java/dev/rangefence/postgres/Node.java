@@ -76,7 +76,7 @@ final class Node implements AutoCloseable {
 
   /** Opens the gate to whatever runs now, as the controller does after a plain restart. */
   void admit() {
-    store.gate().follow(new Ruling.Open(instance().id(), store.gate().mark()));
+    store.gate().follow(new Ruling.Open(instance().id(), store.gate().level()));
   }
 
   <T> T await(Function<RestorableStore, CompletableFuture<T>> call) {

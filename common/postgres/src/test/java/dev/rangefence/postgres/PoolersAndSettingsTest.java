@@ -17,7 +17,7 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
@@ -116,9 +116,9 @@ class PoolersAndSettingsTest {
     try (Node running = new Node(server.url())) {
       assertThat(running.write("door", 1, "granted")).isEqualTo(Node.APPLIED);
       restart(ABSENT_STANDBY, "max_wal_senders=0");
-      assertThat(running.look().objection(CommitMark.NONE)).contains("max_wal_senders is 0");
+      assertThat(running.look().objection(CommitLevel.NONE)).contains("max_wal_senders is 0");
       long instance = Long.parseLong(server.sql("select rangefence.instance()"));
-      running.store.gate().follow(new Ruling.Open(instance, CommitMark.NONE));
+      running.store.gate().follow(new Ruling.Open(instance, CommitLevel.NONE));
 
       assertThat(running.write("door", 2, "revoked"))
           .isInstanceOfSatisfying(
@@ -133,7 +133,7 @@ class PoolersAndSettingsTest {
   void eachNewInstanceIsCheckedAsAtAStart() {
     try (Node running = new Node(server.url())) {
       restart("synchronous_commit=off");
-      assertThat(running.look().objection(CommitMark.NONE)).contains("synchronous_commit is off");
+      assertThat(running.look().objection(CommitLevel.NONE)).contains("synchronous_commit is off");
     }
   }
 
@@ -211,7 +211,7 @@ class PoolersAndSettingsTest {
     astray.start(false);
 
     try (Node node = new Node(astray)) {
-      assertThat(node.look().objection(CommitMark.NONE)).contains("is missing", "store's address");
+      assertThat(node.look().objection(CommitLevel.NONE)).contains("is missing", "store's address");
     }
   }
 

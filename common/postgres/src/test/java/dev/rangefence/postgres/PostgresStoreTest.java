@@ -23,7 +23,7 @@ import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Ruling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -225,7 +225,7 @@ class PostgresStoreTest extends StoreContract {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 300, 3000})
-  void norDoesAPageOfAScanInALargeTag(int sharedBytes) throws SQLException {
+  void aPageOfAScanInALargeTagReadsNoMoreRowsThanItNeeds(int sharedBytes) throws SQLException {
     String shared = "{t}" + "x".repeat(sharedBytes);
     long position = Key.of(shared).position();
     sql(
@@ -318,7 +318,7 @@ class PostgresStoreTest extends StoreContract {
     try {
       assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("standby");
       try (Connection standby = Connections.to(server.url(), null).connectTo(0)) {
-        SqlSession session = new SqlSession(standby, new Ruling.Open(0, CommitMark.NONE));
+        SqlSession session = new SqlSession(standby, new Ruling.Open(0, CommitLevel.NONE));
         assertThatThrownBy(() -> Lookups.read(session, List.of(KEY), Bytes::wrap))
             .hasMessageContaining("standby");
       }

@@ -11,7 +11,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.history.Choice;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
@@ -104,7 +104,7 @@ class PromotionsTest {
     assertThat(node.write("door", 2, "revoked")).isNotEqualTo(APPLIED);
 
     Sighting adopted = adopt(nameOf(standby));
-    assertThat(adopted.objection(node.store.gate().mark())).isNull();
+    assertThat(adopted.objection(node.store.gate().level())).isNull();
     assertThat(node.look()).isEqualTo(adopted);
     assertThat(adopt(nameOf(standby))).isEqualTo(adopted);
     try (Node nextLeader = new Node(both())) {
@@ -165,7 +165,7 @@ class PromotionsTest {
     long inUse = node.instance().id();
     promoteOnceCaughtUp();
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
-    CommitMark acknowledged = node.store.gate().mark();
+    CommitLevel acknowledged = node.store.gate().level();
 
     assertThat(adopt(nameOf(standby)).objection(acknowledged)).contains("lacks acknowledged");
     assertThat(node.instance().id()).isEqualTo(inUse);
@@ -203,7 +203,7 @@ class PromotionsTest {
   }
 
   private Sighting adopt(String host) {
-    return node.await(s -> s.adopt(host, s.gate().mark()));
+    return node.await(s -> s.adopt(host, s.gate().level()));
   }
 
   @Test
@@ -214,7 +214,7 @@ class PromotionsTest {
       long promoted = leader.instance().id();
       begun = (Instance) leader.await(s -> s.beginLife(promoted, 9, TOKEN.next()));
     }
-    node.store.gate().follow(new Ruling.Open(begun.id(), begun.mark()));
+    node.store.gate().follow(new Ruling.Open(begun.id(), begun.level()));
     assertThatThrownBy(() -> node.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
 
     Servers.await(() -> node.look().equals(begun));
@@ -273,7 +273,7 @@ class PromotionsTest {
     promoteOnceCaughtUp();
 
     try (Node restarted = new Node(standbyFirst())) {
-      restarted.store.gate().follow(new Ruling.Open(inUse.id(), inUse.mark()));
+      restarted.store.gate().follow(new Ruling.Open(inUse.id(), inUse.level()));
 
       assertThat(restarted.instance().id()).isEqualTo(inUse.id());
       assertThat(restarted.read("door")).isEqualTo("granted");
@@ -348,7 +348,7 @@ class PromotionsTest {
   }
 
   @Test
-  void controllersWithNoMarkTakeThePrimaryThatWasAdmittedLastOnceTheOtherIsStopped() {
+  void controllersWithNoLevelTakeThePrimaryThatWasAdmittedLastOnceTheOtherIsStopped() {
     assertThat(admit()).isInstanceOf(Instance.class);
     promoteOnceCaughtUp();
     Sighting begun;
@@ -369,7 +369,7 @@ class PromotionsTest {
   }
 
   @Test
-  void ofTwoWithTheSameAdmissionTheyTakeTheOneWithMoreCommits() {
+  void ofTwoPrimariesWithTheSameAdmissionARecoveryTakesTheOneWithMoreCommits() {
     assertThat(admit()).isInstanceOf(Instance.class);
     promoteOnceCaughtUp();
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
@@ -378,7 +378,7 @@ class PromotionsTest {
   }
 
   @Test
-  void norDoTheyTakeOneWhoseLifeWasGivenUp() {
+  void aRecoveryTakesNoPrimaryWhoseLifeWasGivenUp() {
     assertThat(admit()).isInstanceOf(Instance.class);
     promoteOnceCaughtUp();
     try (Node leader = new Node(standby.url())) {
@@ -397,27 +397,27 @@ class PromotionsTest {
   }
 
   @Test
-  void norOneWithHigherCountsOfOtherCommits() {
+  void aRecoveryTakesNoPrimaryWithHigherCountsOfOtherCommits() {
     Instance successor = goOnWithLowerTokensThanTheFormerPrimaryHas();
 
     Choice choice = choiceAt(both());
-    assertThat(((Instance) choice.found()).mark().commitsBehind(successor.mark())).isZero();
+    assertThat(((Instance) choice.found()).level().commitsBehind(successor.level())).isZero();
     assertThat(choice.ahead()).containsExactly(nameOf(standby));
   }
 
   @Test
-  void workingControllersPassOverSuchAPrimary() {
+  void workingControllersPassOverAPrimaryWithHigherCountsOfOtherCommits() {
     Instance successor = goOnWithLowerTokensThanTheFormerPrimaryHas();
-    assertThat(objectionTo(successor.mark())).isNotNull();
+    assertThat(objectionTo(successor.level())).isNotNull();
 
-    node.store.gate().follow(new Ruling.Open(successor.id(), successor.mark()));
+    node.store.gate().follow(new Ruling.Open(successor.id(), successor.level()));
     Servers.await(() -> node.look().equals(successor));
     assertThat(node.read("door")).isEqualTo("revoked");
   }
 
   @Test
-  void alsoOneThatOnlyAnEarlierReleaseHasUsed() {
-    CommitMark wanted = goOnWithLowerTokensThanTheFormerPrimaryHas().mark();
+  void workingControllersPassOverAFormerPrimaryThatOnlyAnEarlierReleaseHasUsed() {
+    CommitLevel wanted = goOnWithLowerTokensThanTheFormerPrimaryHas().level();
     forgetAdmissions();
     node.close();
     node = new Node(primary.url()); // Or it would turn to the successor.
@@ -426,11 +426,11 @@ class PromotionsTest {
   }
 
   @Test
-  void evenIfItIsInItsSuccessorsLife() {
+  void aDatabaseWithNoRecordOfItsAdmissionsIsRefusedEvenInItsSuccessorsLife() {
     admitAs(90);
     forgetAdmissions();
 
-    assertThat(objectionTo(CommitMark.of(0, 0, 9))).isNotNull();
+    assertThat(objectionTo(CommitLevel.of(0, 0, 9))).isNotNull();
   }
 
   /** Releases up to 0.3.1 kept no record, so the counts before their last are unknown. */
@@ -442,36 +442,36 @@ class PromotionsTest {
     primary.sql( // As a leader of release 0.4.1 does once it sees a further standby.
         "set rangefence.guarded = yes;"
             + " insert into rangefence.slots values (-1, rangefence.take_slot(0, 1, 1) / 32 - 1)");
-    assertThat(node.instance().mark().lastAdmission()).isEqualTo(21);
+    assertThat(node.instance().level().lastAdmission()).isEqualTo(21);
     admitAs(30);
     admitAs(40);
 
     assertThat(LongStream.of(10, 20, 21, 22, 30, 39, 40, 41).boxed())
-        .filteredOn(count -> objectionTo(CommitMark.of(0, 0, count)) == null)
+        .filteredOn(count -> objectionTo(CommitLevel.of(0, 0, count)) == null)
         .containsExactly(20L, 21L, 30L, 40L);
   }
 
   @Test
   void aCopyAccountsForNoCommitWhoseCountAnotherTookUntilItIsGivenUp() {
     admitAs(10);
-    CommitMark shared = node.instance().mark();
+    CommitLevel shared = node.instance().level();
     promoteOnceCaughtUp();
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
-    CommitMark lost = node.instance().mark();
+    CommitLevel lost = node.instance().level();
     admitAs(20);
-    CommitMark foreign = shared.withLastAdmission(20);
+    CommitLevel foreign = shared.withLastAdmission(20);
 
     try (Node leader = new Node(standby.url())) {
       long copy = leader.instance().id();
       leader.await(s -> s.admit(copy, 0, new Token(90)));
       assertThat(leader.write("window", 2, "granted")).isEqualTo(APPLIED);
-      assertThat(leader.instance().mark().covers(lost)).isTrue();
-      List<CommitMark> marks = List.of(shared, lost, foreign);
-      Predicate<CommitMark> accounted = mark -> leader.await(s -> s.accountsFor(copy, mark));
-      assertThat(marks).filteredOn(accounted).containsExactly(shared);
+      assertThat(leader.instance().level().covers(lost)).isTrue();
+      List<CommitLevel> levels = List.of(shared, lost, foreign);
+      Predicate<CommitLevel> accounted = level -> leader.await(s -> s.accountsFor(copy, level));
+      assertThat(levels).filteredOn(accounted).containsExactly(shared);
 
       leader.await(s -> s.giveUp(copy, lost).thenApply(_ -> true));
-      assertThat(marks).filteredOn(accounted).containsExactly(shared, lost);
+      assertThat(levels).filteredOn(accounted).containsExactly(shared, lost);
     }
   }
 
@@ -481,12 +481,12 @@ class PromotionsTest {
 
     node.await(s -> s.admitBefore(instance, 0, new Token(90)));
 
-    assertThat(node.instance().mark().lastAdmission()).isEqualTo(90);
+    assertThat(node.instance().level().lastAdmission()).isEqualTo(90);
     assertThat(node.<Token>await(RestorableStore::highestToken)).isEqualTo(new Token(89));
   }
 
   @Test
-  void andOneThatCouldNotFenceAReadOnlyDatabaseLeavesNothing() {
+  void aRecoveryThatCouldNotFenceAReadOnlyDatabaseLeavesNothing() {
     Instance before = node.instance();
     primary.sql("alter database postgres set default_transaction_read_only = on");
 
@@ -516,7 +516,7 @@ class PromotionsTest {
         .isInstanceOf(Instance.class);
   }
 
-  private @Nullable String objectionTo(CommitMark wanted) {
+  private @Nullable String objectionTo(CommitLevel wanted) {
     Sighting seen = node.look();
     return node.<Sighting>await(s -> s.compare(seen, wanted)).inLifeOf(wanted).objection(wanted);
   }
@@ -549,7 +549,7 @@ class PromotionsTest {
   @ExpectedToFail(
       value = "nothing shows that its extra commit was never acknowledged",
       withExceptions = AssertionError.class)
-  void alsoIfTheOtherHasACommitThatItsSynchronousStandbyNeverConfirmed() {
+  void aRecoveryTakesThePromotedHostThoughTheOtherHasAnUnconfirmedCommit() {
     name("*");
     promoteOnceCaughtUp();
     primary.sql(
@@ -560,7 +560,7 @@ class PromotionsTest {
   }
 
   @Test
-  void butTheyLearnThatItTakesNoCommit() {
+  void aRecoveryLearnsThatTheFormerPrimaryTakesNoCommit() {
     name("*");
     assertThat(choiceAt(both()).stalled()).isFalse();
     promoteOnceCaughtUp();
@@ -575,7 +575,7 @@ class PromotionsTest {
   }
 
   @Test
-  void norOneWhoseStandbyHasMore() throws IOException {
+  void aRecoveryTakesNoPrimaryWhoseStandbyHasMore() throws IOException {
     primary.backUpTo(folder.resolve("backup"), false);
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
     awaitReplay();
@@ -592,7 +592,7 @@ class PromotionsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norOneWhoseStandbyHasYetToReplayMore(boolean restarted) throws IOException {
+  void aRecoveryTakesNoPrimaryWhoseStandbyHasYetToReplayMore(boolean restarted) throws IOException {
     primary.backUpTo(folder.resolve("backup"), false);
     awaitReplay();
     standby.sql("checkpoint"); // Or a restart would take it back to before the tables.
@@ -622,7 +622,7 @@ class PromotionsTest {
   void aDelayedStandbyHoldsThemUpOnlyUntilItHasReplayedOneCommitThatIsNotCounted() {
     awaitReplay();
     delayReplay("1h");
-    CommitMark before = node.instance().mark();
+    CommitLevel before = node.instance().level();
     try (Node empty = new Node(both())) {
       assertThat(choiceOf(empty).ahead()).containsExactly(nameOf(standby));
       assertThat(choiceOf(empty).ahead()).containsExactly(nameOf(standby));
@@ -633,7 +633,7 @@ class PromotionsTest {
       assertThatNothingDisputes(choiceOf(empty), node.instance().id());
       assertThatNothingDisputes(choiceOf(empty), node.instance().id());
     }
-    assertThat(node.instance().mark()).isEqualTo(before);
+    assertThat(node.instance().level()).isEqualTo(before);
     assertThat(choiceAt(both()).ahead()).as("the next recovery").containsExactly(nameOf(standby));
   }
 
@@ -644,7 +644,7 @@ class PromotionsTest {
   }
 
   @Test
-  void theyMissAPrimaryThatIsDownWhetherOrNotItIsNamed() {
+  void aRecoveryMissesAPrimaryThatIsDownWhetherOrNotItIsNamed() {
     assertThat(admit()).isInstanceOf(Instance.class);
     promoteOnceCaughtUp();
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
@@ -717,7 +717,7 @@ class PromotionsTest {
   }
 
   @Test
-  void aLifeThatWasNeverAdmittedEntersNoMarkAndIsPassedOver() {
+  void aLifeThatWasNeverAdmittedEntersNoLevelAndIsPassedOver() {
     promoteOnceCaughtUp();
     try (Node leader = new Node(standby.url())) {
       long promoted = leader.instance().id();
@@ -728,9 +728,9 @@ class PromotionsTest {
     Instance inUse = node.instance();
 
     try (Node restarted = new Node(standbyFirst())) {
-      restarted.store.gate().follow(new Ruling.Open(inUse.id(), inUse.mark()));
+      restarted.store.gate().follow(new Ruling.Open(inUse.id(), inUse.level()));
 
-      assertThat(restarted.store.gate().mark()).isEqualTo(inUse.mark());
+      assertThat(restarted.store.gate().level()).isEqualTo(inUse.level());
       Servers.await(() -> restarted.instance().id() == inUse.id());
     }
   }

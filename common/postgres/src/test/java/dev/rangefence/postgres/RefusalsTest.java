@@ -127,7 +127,7 @@ class RefusalsTest {
     "set synchronous_commit = off, synchronous_commit must be on",
     "nologin, not permitted to log in"
   })
-  void soIsOneThatComesFromTheUsersSettings(String change, String cause) {
+  void anErrorFromTheUsersSettingsIsARefusalThatNamesItsCause(String change, String cause) {
     server.sql("alter role app " + change);
     server.sql("select count(pg_terminate_backend(pid, 10000))" + SESSIONS);
     // A call on a connection that has just been cut off may be in doubt.
@@ -139,7 +139,7 @@ class RefusalsTest {
   }
 
   @Test
-  void soIsAnotherProgramsLock() throws SQLException {
+  void anotherProgramsLockIsARefusalThatNamesItsCause() throws SQLException {
     try (Connection other = DriverManager.getConnection(server.url());
         Statement statement = other.createStatement()) {
       other.setAutoCommit(false);
@@ -229,7 +229,7 @@ class RefusalsTest {
         "create index on rangefence.objects (length(value))",
         ALLOWED + " initially deferred"
       })
-  void norDoesAConstraintLeaveALongSnapshotMoreThanThat(String rule) throws SQLException {
+  void aConstraintLeavesALongSnapshotOnlyTheLastWritesRowVersion(String rule) throws SQLException {
     server.sql(rule + "; create extension if not exists pageinspect");
     String versions =
         "select count(t_data) from heap_page_items(get_raw_page('rangefence.objects', 0))";

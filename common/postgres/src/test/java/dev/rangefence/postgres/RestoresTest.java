@@ -15,7 +15,7 @@ import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
@@ -64,7 +64,7 @@ class RestoresTest {
   void aRestartLacksNothingAndKeepsItsLineage() {
     replaceWith("first");
 
-    assertThat(node.look().objection(node.store.gate().mark())).isNull();
+    assertThat(node.look().objection(node.store.gate().level())).isNull();
     assertThat(node.instance().lineage()).isEqualTo(before.lineage());
     assertNoCallPasses();
     node.admit();
@@ -81,7 +81,7 @@ class RestoresTest {
   void maintenanceThatMovesTheSameRowsKeepsTheLineage(String command) {
     server.sql(command);
 
-    assertThat(node.look().objection(node.store.gate().mark())).isNull();
+    assertThat(node.look().objection(node.store.gate().level())).isNull();
     assertThat(node.instance().lineage()).isEqualTo(before.lineage());
     node.admit();
     assertThat(node.read("door")).isEqualTo("granted");
@@ -108,7 +108,7 @@ class RestoresTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"objects", "slots", "meta"})
-  void soIsOneThatAViewKeptFromDroppingATable(String table) {
+  void aRestoreThatAViewKeptFromDroppingATableIsUnfit(String table) {
     server.sql("create view public.report as table rangefence." + table);
     server.runClient("pg_dump", "-Fc", "-n", "rangefence", "-f", "dump", "postgres");
     revoke();
@@ -119,28 +119,28 @@ class RestoresTest {
   }
 
   @Test
-  void soIsOneOfTheObjectsAlone() {
+  void aRestoreOfTheObjectsAloneIsUnfit() {
     node.await(s -> s.admit(before.id(), 0, new Token(100)));
     server.runClient("pg_dump", "-Fc", "-n", "rangefence", "-f", "whole", "postgres");
     server.runClient("pg_dump", "-Fc", "-t", "rangefence.objects", "-f", "part", "postgres");
     revoke();
 
     server.runClient("pg_restore", "--clean", "-d", "postgres", "part");
-    assertThat(node.look().objection(CommitMark.NONE)).contains("only one of");
+    assertThat(node.look().objection(CommitLevel.NONE)).contains("only one of");
     server.runClient("pg_restore", "--clean", "-d", "postgres", "whole");
     assertThat(node.look()).isInstanceOf(Instance.class);
   }
 
   @Test
-  void andOneOfItsRowsAlone() {
+  void aRestoreOfTheRowsAloneIsUnfit() {
     server.runClient("pg_dump", "-Fc", "-n", "rangefence", "-f", "dump", "postgres");
     revoke();
 
     reloadRowsOf("objects");
-    assertThat(node.look().objection(CommitMark.NONE)).contains("only the rows of");
+    assertThat(node.look().objection(CommitLevel.NONE)).contains("only the rows of");
     reloadRowsOf("slots");
     assertThat(node.look()).isInstanceOf(Instance.class);
-    assertThat(node.look().objection(node.store.gate().mark())).contains("lacks acknowledged");
+    assertThat(node.look().objection(node.store.gate().level())).contains("lacks acknowledged");
   }
 
   private void reloadRowsOf(String table) {
@@ -166,9 +166,9 @@ class RestoresTest {
   }
 
   @Test
-  void oneThatHasNoCountIsFitOnlyIfItLoadsInOneTransaction() throws IOException {
+  void aDumpWithNoCountIsFitOnlyIfItLoadsInOneTransaction() throws IOException {
     loadPartOfADumpWithNoCount("--inserts", "door");
-    assertThat(node.look().objection(CommitMark.NONE)).contains("in one transaction");
+    assertThat(node.look().objection(CommitLevel.NONE)).contains("in one transaction");
     assertThatThrownBy(() -> new Node(server.url())).hasMessageContaining("in one transaction");
 
     server.runClient("psql", "-q1", "-v", "ON_ERROR_STOP=1", "-f", "whole", "postgres");
@@ -187,10 +187,10 @@ class RestoresTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"--inserts", "--rows-per-insert=2"})
-  void andIfOnlyOneOfItsStatementsLoads(String form) throws IOException {
+  void aDumpWithNoCountIsUnfitIfOnlyOneOfItsStatementsLoads(String form) throws IOException {
     loadPartOfADumpWithNoCount(form, form.equals("--inserts") ? "door window" : "window");
 
-    assertThat(node.look().objection(CommitMark.NONE)).contains("in one transaction");
+    assertThat(node.look().objection(CommitLevel.NONE)).contains("in one transaction");
   }
 
   @Test
@@ -245,9 +245,9 @@ class RestoresTest {
   }
 
   @Test
-  void noAnswerLeavesBeforeTheControllersHaveItsMark() {
+  void noAnswerLeavesBeforeTheControllersHaveItsLevel() {
     CompletableFuture<Boolean> recorded = new CompletableFuture<>();
-    List<CommitMark> awaited = recordWhen(recorded);
+    List<CommitLevel> awaited = recordWhen(recorded);
     var write = node.startWrite("door", 2, "revoked");
     Servers.await(() -> awaited.size() == 1 || write.isDone());
     var read = node.start(s -> s.read(Key.of("door")));
@@ -255,7 +255,7 @@ class RestoresTest {
     Servers.await(() -> awaited.size() == 3 || write.isDone());
 
     assertThat(List.of(write, read, install)).noneMatch(CompletableFuture::isDone);
-    assertThat(awaited).noneMatch(before.mark()::covers);
+    assertThat(awaited).noneMatch(before.level()::covers);
     recorded.complete(true);
     assertThat(write.join()).isEqualTo(APPLIED);
     assertThat(read.join().value()).isEqualTo(Bytes.utf8("revoked"));
@@ -276,7 +276,7 @@ class RestoresTest {
     node.store.gate().trustRulingWhile(() -> false);
 
     assertThat(node.install(TOKEN.next())).isEqualTo(new InstallResult.Retry());
-    assertThat(node.instance().mark()).isEqualTo(before.mark());
+    assertThat(node.instance().level()).isEqualTo(before.level());
   }
 
   /** As when its owner wakes from a pause that began after the last check. */
@@ -292,13 +292,13 @@ class RestoresTest {
         .isEqualTo("0");
   }
 
-  /** Returns the marks that wait. */
-  private List<CommitMark> recordWhen(CompletableFuture<Boolean> recorded) {
-    List<CommitMark> awaited = new CopyOnWriteArrayList<>();
+  /** Returns the levels that wait. */
+  private List<CommitLevel> recordWhen(CompletableFuture<Boolean> recorded) {
+    List<CommitLevel> awaited = new CopyOnWriteArrayList<>();
     node.store
         .gate()
-        .recordWith((_, mark) -> {
-          awaited.add(mark);
+        .recordWith((_, level) -> {
+          awaited.add(level);
           return recorded;
         });
     return awaited;
@@ -313,7 +313,7 @@ class RestoresTest {
     Instance admitted = (Instance) node.await(s -> s.admit(copy, 0, new Token(200)));
     replaceWith("first");
 
-    assertThat(node.look().objection(admitted.mark())).contains("lacks", "at least 1)");
+    assertThat(node.look().objection(admitted.level())).contains("lacks", "at least 1)");
   }
 
   @Test
@@ -406,13 +406,13 @@ class RestoresTest {
     server.sql("drop schema rangefence cascade");
     new Node(server.url()).close();
 
-    assertThat(node.look().objection(CommitMark.NONE)).contains("another cluster's");
+    assertThat(node.look().objection(CommitLevel.NONE)).contains("another cluster's");
     assertNoCallPasses();
     ClusterId second = node.storage.clusterId().join();
     assertThat(second).isNotEqualTo(first);
 
     node.storage.belongTo(second);
-    assertThat(node.store.gate().mark()).isEqualTo(CommitMark.NONE);
+    assertThat(node.store.gate().level()).isEqualTo(CommitLevel.NONE);
     assertNoCallPasses();
     node.admit();
     assertThat(node.read("door")).isNull();
@@ -435,7 +435,7 @@ class RestoresTest {
 
   private void assertRefusedUntilANewLife() {
     Instance found = node.instance();
-    assertThat(found.objection(node.store.gate().mark())).contains("lacks", "accept-loss");
+    assertThat(found.objection(node.store.gate().level())).contains("lacks", "accept-loss");
     assertNoCallPasses();
     node.admit(); // Even a controller that knew nothing of the loss could not make it pass.
     assertNoCallPasses();
@@ -445,7 +445,7 @@ class RestoresTest {
     assertThat(node.look()).isEqualTo(begun);
     assertThat(node.<Sighting>await(s -> s.beginLife(found.id(), 10, floor)))
         .isInstanceOf(Sighting.Unreachable.class);
-    node.store.gate().follow(new Ruling.Open(begun.id(), begun.mark()));
+    node.store.gate().follow(new Ruling.Open(begun.id(), begun.level()));
     assertThat(node.read("door")).isEqualTo("granted");
     assertThat(node.write("door", 2, "a version that was given out before"))
         .isEqualTo(new WriteResult.GuardsLost(Interval.ALL, floor));

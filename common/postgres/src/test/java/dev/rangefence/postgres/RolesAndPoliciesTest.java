@@ -84,7 +84,7 @@ class RolesAndPoliciesTest {
   }
 
   @Test
-  void suchALoginSeesItsOwnCommitWaitForTheStandby() throws SQLException {
+  void aLoginThatSetsItsRoleSeesItsOwnCommitWaitForTheStandby() throws SQLException {
     new Node(url).close();
     server.sql("alter system set synchronous_standby_names = 'absent'");
     server.sql("select pg_reload_conf()");

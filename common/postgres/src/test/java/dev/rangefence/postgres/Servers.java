@@ -3,7 +3,7 @@ package dev.rangefence.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.node.ReservedPorts;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
@@ -78,6 +78,6 @@ final class Servers {
     long instance = Long.parseLong(server.sql("select rangefence.instance()"));
     return new SqlSession(
         Connections.to(server.url(), null).connectTo(0),
-        new Ruling.Open(instance, CommitMark.NONE));
+        new Ruling.Open(instance, CommitLevel.NONE));
   }
 }

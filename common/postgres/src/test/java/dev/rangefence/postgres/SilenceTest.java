@@ -10,7 +10,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.store.Write;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Ruling;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,7 +72,7 @@ class SilenceTest {
    */
   private Relay.Hold writeIntoSilence(String sslMode, Bytes value) throws SQLException {
     String url = server.url().replace(":" + server.port(), ":" + relay.port());
-    Ruling.Open ruling = new Ruling.Open(node.instance().id(), CommitMark.NONE);
+    Ruling.Open ruling = new Ruling.Open(node.instance().id(), CommitLevel.NONE);
     List<Write> writes = List.of(Write.of(Key.of("door"), Version.of(TOKEN, 2), value));
     try (Connection connection =
         Connections.to(url + "&sslmode=" + sslMode, null).getConnection()) {

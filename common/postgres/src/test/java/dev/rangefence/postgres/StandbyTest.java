@@ -10,7 +10,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -92,7 +92,7 @@ class StandbyTest {
     commitWithoutTheStandby("restart");
     assertThat(reader.instance().lineage()).isEqualTo(before.lineage());
     assertThatThrownBy(() -> reader.read(PUT)).hasCauseInstanceOf(StoreUnavailable.class);
-    CommitMark acknowledged = writer.store.gate().mark().max(reader.store.gate().mark());
+    CommitLevel acknowledged = writer.store.gate().level().max(reader.store.gate().level());
 
     primary.close();
     standby = restart(standby, "standby");

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Consecutive loopback ports that no other reservation on this machine overlaps.
  *
  * <p>Testing that ports are free is not enough: two clusters may test at once, and a killed node's
- * port is free but spoken for. So each block of 100 has a marker port, which its claimant binds.
- * The kernel makes that atomic, and ends it with the process. All lie below the ports that it hands
- * to outgoing connections, one of which could otherwise take a killed node's port.
+ * port is free but spoken for. So each block of 100 has a marker port, which its holder binds. The
+ * kernel makes that atomic, and ends it with the process. All lie below the ports that it hands to
+ * outgoing connections, one of which could otherwise take a killed node's port.
  */
 public final class ReservedPorts implements AutoCloseable {
   private static final int FIRST_PORT = 7400;
@@ -40,7 +40,7 @@ public final class ReservedPorts implements AutoCloseable {
     this.count = count;
   }
 
-  /** Claims at least {@code count} ports anywhere, for as long as this stays open. */
+  /** Reserves at least {@code count} ports anywhere, for as long as this stays open. */
   public static ReservedPorts any(int count) {
     int start = ThreadLocalRandom.current().nextInt(LASTING_BLOCKS, BLOCKS);
     return first(
@@ -48,7 +48,7 @@ public final class ReservedPorts implements AutoCloseable {
         IntStream.concat(IntStream.range(start, BLOCKS), IntStream.range(LASTING_BLOCKS, start)));
   }
 
-  /** Claims the lowest free ports, so that a machine's only cluster always has the same ones. */
+  /** Reserves the lowest free ports, so that a machine's only cluster always has the same ones. */
   public static ReservedPorts lowest(int count) {
     return first(count, IntStream.range(0, BLOCKS));
   }

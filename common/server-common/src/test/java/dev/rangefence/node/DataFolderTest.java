@@ -76,7 +76,7 @@ class DataFolderTest {
   }
 
   @Test
-  void soIsOneThatAnEarlierReleaseLeftOpen() throws IOException {
+  void aFolderThatAnEarlierReleaseLeftOpenIsClosedToOtherUsers() throws IOException {
     DataFolder.occupy(folder, OWNER).close();
     for (Path open : List.of(folder, Files.createDirectories(folder.resolve("state")))) {
       Files.setPosixFilePermissions(open, PosixFilePermissions.fromString("rwxr-xr-x"));
@@ -117,7 +117,7 @@ class DataFolderTest {
 
   @Test
   @EnabledIfSystemProperty(named = "user.name", matches = "root")
-  void andAFileThatItsGroupMayReadIsStillThatGroups() throws IOException {
+  void aGroupReadableFileThatRootReplacesIsStillThatGroups() throws IOException {
     Path file = Files.setAttribute(Files.createFile(folder.resolve("users")), "unix:gid", 4321);
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
 

@@ -8,16 +8,17 @@ import org.junit.jupiter.api.Test;
 
 class ReservedPortsTest {
   @Test
-  void claimsMadeAtOnceNeverOverlapThoughNoPortIsBound() {
-    List<ReservedPorts> claims =
+  void reservationsMadeAtOnceNeverOverlapThoughNoPortIsBound() {
+    List<ReservedPorts> reservations =
         IntStream.range(0, 20).parallel().mapToObj(_ -> ReservedPorts.any(150)).toList();
     try {
       assertThat(
-              claims.stream().flatMapToInt(reserved -> IntStream.range(0, 150).map(reserved::port)))
+              reservations.stream()
+                  .flatMapToInt(reserved -> IntStream.range(0, 150).map(reserved::port)))
           .doesNotHaveDuplicates()
           .allMatch(port -> port < 32_768);
     } finally {
-      claims.forEach(ReservedPorts::close);
+      reservations.forEach(ReservedPorts::close);
     }
   }
 }

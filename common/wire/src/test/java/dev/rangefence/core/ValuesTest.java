@@ -28,7 +28,7 @@ class ValuesTest {
 
   @ParameterizedTest
   @CsvSource({"a{}{b},c{}{b}", "a{b,c{b", "ab},cb}"})
-  void anEmptyOrOpenTagDoesNot(String one, String other) {
+  void anEmptyOrOpenTagDoesNotDecideThePosition(String one, String other) {
     assertThat(Key.of(one).position()).isNotEqualTo(Key.of(other).position());
   }
 
@@ -63,7 +63,7 @@ class ValuesTest {
   }
 
   @Test
-  void soIsOneThatItWroteForAnEarlierRelease() throws IOException {
+  void aVersionThatAJsonLibraryWroteForAnEarlierReleaseIsWhole() throws IOException {
     assertThat(JSON.readValue("{\"value\":1023,\"absent\":false}", Version.class).encode())
         .isEqualTo(1023);
   }

@@ -78,7 +78,7 @@ class LoopsTest {
   }
 
   @Test
-  void butNoOtherError() throws InterruptedException {
+  void aLoopOfTheOlderKindOutlivesNoErrorButAFullHeap() throws InterruptedException {
     EventLoopGroup group = olderLoop();
     group.execute(() -> striking.add(new InternalError()));
 

@@ -50,7 +50,7 @@ final class WriteCodecsTest {
   }
 
   @Test
-  void soIsAServerThatTellsNoTime() {
+  void aServerThatTellsNoTimeIsRefused() {
     UndatedPong pong = new UndatedPong((byte) 70, 7, 0);
 
     assertThat(CacheMessage.CODEC.decode(Codec.of(UndatedPong.class).encode(pong)))
@@ -58,7 +58,7 @@ final class WriteCodecsTest {
   }
 
   @Test
-  void soHasItsReply() {
+  void aWritesReplyHasTheFormatOfItsDerivedCodec() {
     Version version = new Version(9);
 
     assertSameFormat(

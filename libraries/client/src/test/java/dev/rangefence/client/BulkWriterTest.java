@@ -145,7 +145,7 @@ class BulkWriterTest {
   }
 
   @Test
-  void soDoesACallbackThatThrows() {
+  void aCallbackThatThrowsStopsItOnlyOnceItsWritesHaveEnded() {
     BulkWriter writer = BulkWriter.of(client);
     writer.put(
         Key.of("a"),

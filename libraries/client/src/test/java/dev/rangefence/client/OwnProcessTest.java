@@ -67,7 +67,7 @@ class OwnProcessTest {
   @ExpectedToFail(
       value = "a library's class whose initializer meets a full heap is broken for good",
       withExceptions = AssertionError.class)
-  void norIsALibrarysInitializerLeftForTheFirstCall() throws IOException {
+  void noLibrarysInitializerIsLeftForTheFirstCall() throws IOException {
     assertThat(
             outputOf(CallsOnce.class, "-Xlog:class+init")
                 .lines()

@@ -515,7 +515,7 @@ class ReadsTest {
   }
 
   @Test
-  void aScanPassesOverTheMarksOfGateways() {
+  void aScanPassesOverTheKeysOfGateways() {
     String prefix = GatewayKeys.prefix("a caller").asKey().toUtf8();
     IntStream.range(0, 5).forEach(i -> cluster.set(Key.of(prefix + i), "mark"));
     List<Page.Item> items = new ArrayList<>();
@@ -530,7 +530,7 @@ class ReadsTest {
   }
 
   @Test
-  void butNotOverAUsersKeyThatBeginsLikeOne() {
+  void aScanListsAUsersKeyThatBeginsLikeAGatewaysKey() {
     List<Key> keys =
         Stream.of("eu-1}grants", "no tag", "0f8fad5b-d9cb-469f-a165-70867728950e}owner")
             .map(rest -> Key.of("{rangefence-gateway:" + rest))

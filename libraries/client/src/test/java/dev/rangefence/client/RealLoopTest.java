@@ -81,7 +81,7 @@ class RealLoopTest {
   }
 
   @Test
-  void soDoesOneThatTheLoopHadBegun() {
+  void aFutureThatTheLoopHadBegunEndsByItsTimeoutThoughTheLoopStandsStill() {
     CompletableFuture<?> read = client.getAllAsync(List.of(X), ofMillis(300));
     CompletableFuture<WriteOutcome> write =
         client.write(X, Bytes.EMPTY, Condition.always(), ofMillis(300));
@@ -103,7 +103,7 @@ class RealLoopTest {
   }
 
   @Test
-  void norDoesTheLimitOfClose() {
+  void theLimitOfCloseNeedsNoTimerOfTheJdk() {
     holdTheLoop();
     HeldTimer timer = new HeldTimer();
     try (timer) {
@@ -162,7 +162,7 @@ class RealLoopTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void norDoLoopsInARingWhoseClientsWereBuiltSeparately(int count) {
+  void loopsInARingThatCloseSeparatelyBuiltClientsDoNotWaitForEachOther(int count) {
     try (Loops ring = new Loops("closing", count)) {
       Phaser together = new Phaser(count);
       List<CompletableFuture<Void>> closes = new ArrayList<>();

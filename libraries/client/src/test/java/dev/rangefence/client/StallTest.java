@@ -57,7 +57,7 @@ class StallTest {
   @ExpectedToFail(
       value = "a client cannot tell starved servers from cold ones, whose backups do help",
       withExceptions = AssertionError.class)
-  void andNoReadIsHedgedMeanwhile() {
+  void noReadIsHedgedWhileMostServersAreBehind() {
     assertThat(keysHedgedPastALateOwner()).isZero();
   }
 

@@ -125,7 +125,7 @@ final class WideReadsTest {
   }
 
   @Test
-  void soDoTheValuesThatStepsHaveReadAheadOfTheirTurns() {
+  void theValuesThatStepsHaveReadAheadOfTheirTurnsCountTogether() {
     RangefenceClient client = cluster.client(it -> it.copies(Copies.NONE).readMemoryBytes(15_000));
     Key large = fill("large", 1, "v".repeat(10_000)).get(0);
     List<CompletableFuture<?>> ahead = new ArrayList<>();
@@ -195,7 +195,7 @@ final class WideReadsTest {
   @ExpectedToFail(
       value = "all the keys of one step join the line for their servers at once",
       withExceptions = AssertionError.class)
-  void norForMostOfOneHugeStep() {
+  void aSmallReadDoesNotWaitForMostOfOneHugeStep() {
     assertSmallReadOvertakes(Snapshot::getAllAsync);
   }
 

@@ -62,7 +62,7 @@ final class LocalSnapshotTest extends OwningServer {
   }
 
   @Test
-  void oneThatWasSpoiledIsRunAgainByTheClient() {
+  void aSnapshotThatWasSpoiledIsRunAgainByTheClient() {
     CompletableFuture<String> snapshot = snapshot();
     write("group", "nobody");
     write("secret", "private");

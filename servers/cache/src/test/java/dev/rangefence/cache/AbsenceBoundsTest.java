@@ -63,7 +63,7 @@ final class AbsenceBoundsTest extends Story {
   }
 
   @Test
-  void oneThatSawAValueGoDoesCoverIt() {
+  void aReaderThatSawAValueGoCoversTheDelete() {
     committed(client.put("k", "v"));
     Runnable letReplyReturn = a.stores().writes.shut();
     CompletableFuture<CacheMessage> delete = client.put("k", null);
@@ -99,7 +99,7 @@ final class AbsenceBoundsTest extends Story {
   }
 
   @Test
-  void norDoesOneWhoseThreadSleptThroughTheDelete() {
+  void aHitWhoseThreadSleptThroughADeleteDoesNotCoverIt() {
     read();
     long sinceNanos = sinceNanos();
     Version deleted = committed(client.put("k", null));

@@ -160,7 +160,7 @@ final class BatchesTest extends Story {
   @ExpectedToFail(
       value = "the window of writes starts small",
       withExceptions = AssertionError.class)
-  void theyDoSoTooOnAServerThatHasJustStarted() {
+  void batchesThatOnlyCheckTheSameKeyCommitSideBySideOnAServerThatHasJustStarted() {
     committed(client.put(SCHEMA, "exists"));
 
     assertTwentyCommitSideBySide();

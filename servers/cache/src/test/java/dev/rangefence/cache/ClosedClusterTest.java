@@ -48,7 +48,7 @@ final class ClosedClusterTest extends Story {
   }
 
   @Test
-  void norDoesOneThatTakesALoadersNameWithoutTheAdminRight() {
+  void aClientThatTakesALoadersNameWithoutTheAdminRightNeitherReadsNorWrites() {
     loader.process.appearAs(
         new Peer("simulated", Loading.CLIENT_NAME, Role.CLIENT, Set.of(Right.READ, Right.WRITE)));
 
@@ -78,7 +78,7 @@ final class ClosedClusterTest extends Story {
 
   /** The second write would lead a commit, and the third would be taken into the delete's. */
   @Test
-  void norDoItsWritesGoToStorageThatWereWaitingAsTheClusterOpened() {
+  void aLoadersWritesThatWereWaitingAsTheClusterOpenedDoNotGoToStorage() {
     Runnable reply = a.stores().writes.shut();
     loader.put("k", "first");
     CompletableFuture<CacheMessage> second = loader.put("k", "second");

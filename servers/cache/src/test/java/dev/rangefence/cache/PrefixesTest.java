@@ -46,7 +46,7 @@ final class PrefixesTest extends Story {
   }
 
   @Test
-  void soDoesAChangeInAnApplicationsOwnAccountsWithinASecond() {
+  void aChangeInAnApplicationsOwnAccountsEndsAPrefixsLeasesWithinASecond() {
     Set<Key> allowed = new HashSet<>(Set.of(Key.of("k")));
     user.restrictTo(allowed::contains);
     assertThat(await(user.lease("k"))).isTrue();
@@ -127,7 +127,7 @@ final class PrefixesTest extends Story {
   }
 
   @Test
-  void soDoesOneThatADeputyPassesOn() {
+  void aPauseThatADeputyPassesOnHoldsOnlyTheKeysOfItsUser() {
     RawClient ofB = clientOf(b);
     ofB.restrictTo("sales/");
     for (int reader = 1; reader <= 2; reader++) { // The first only opens the link.
@@ -186,7 +186,7 @@ final class PrefixesTest extends Story {
   }
 
   @Test
-  void norDoesItCountForMoreReadsThanThatUserMade() {
+  void aComplaintCountsForNoMoreReadsThanItsUserMade() {
     RawClient ofB = clientOf(b);
     ofB.restrictTo("sales/");
     Key key = Key.of("sales/k");

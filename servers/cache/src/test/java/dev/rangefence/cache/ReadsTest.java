@@ -141,7 +141,7 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void soDoesOneThatHasReleasedTheRangeAndIsStillOnTheMap() {
+  void aServerThatHasReleasedTheRangeAndLosesStorageSendsItsMissesToTheDeputy() {
     seed("k", "v");
     a.owner().showDeputy(b.identity());
     await(a.owner().beginRelease());

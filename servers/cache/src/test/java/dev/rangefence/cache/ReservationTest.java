@@ -32,7 +32,7 @@ final class ReservationTest extends Story {
   }
 
   @Test
-  void norIsAPage() {
+  void aPageIsNeitherLeasedNorRemembered() {
     PageRequest page = new PageRequest(Prefix.of("sql/t/{1}"), null, 9);
     for (int time = 0; time < 2; time++) {
       assertThat(await(client.list(page, Version.ABSENT, true)).leased()).isFalse();

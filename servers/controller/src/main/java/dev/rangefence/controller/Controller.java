@@ -325,7 +325,7 @@ public final class Controller {
       if (!(message instanceof LeaseMessage.Acknowledged report)) {
         link.send(call, refusal);
       } else if (leading != null && halt() == Halt.REBUILDING) {
-        leading.databaseCheck().hear(report.mark());
+        leading.databaseCheck().hear(report.level());
       }
     };
   }

@@ -12,10 +12,10 @@ import java.util.stream.Stream;
  * gone back to a snapshot and taken writes, while the other is from the history before that.
  */
 record HandOvers(NodeReports reports) {
-  boolean isProven(TabletRoute claim) {
-    return formerOwners(claim)
+  boolean isProven(TabletRoute tablet) {
+    return formerOwners(tablet)
         .map(reports::lead)
-        .allMatch(lead -> lead != null && lacks(lead, claim));
+        .allMatch(lead -> lead != null && lacks(lead, tablet));
   }
 
   /**
@@ -38,16 +38,16 @@ record HandOvers(NodeReports reports) {
   }
 
   /** An end counts unless the plan knows that the group went on differently. */
-  private Stream<GroupPlan> formerOwners(TabletRoute claim) {
+  private Stream<GroupPlan> formerOwners(TabletRoute tablet) {
     Plan plan = reports.plan;
-    return plan.directory.routes(claim.bounds()).stream()
+    return plan.directory.routes(tablet.bounds()).stream()
         .map(TabletRoute::group)
-        .filter(id -> id != claim.group() && !reports.ends.known.cover(plan.pointOf(id)))
+        .filter(id -> id != tablet.group() && !reports.ends.known.cover(plan.pointOf(id)))
         .flatMap(id -> Stream.ofNullable(plan.groups.get(id)));
   }
 
-  private static boolean lacks(Lead lead, TabletRoute claim) {
+  private static boolean lacks(Lead lead, TabletRoute tablet) {
     return lead.report().tablets().stream()
-        .noneMatch(it -> it.phase().isOwned() && it.route().bounds().overlaps(claim.bounds()));
+        .noneMatch(it -> it.phase().isOwned() && it.route().bounds().overlaps(tablet.bounds()));
   }
 }

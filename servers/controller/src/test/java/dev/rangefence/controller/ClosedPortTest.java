@@ -46,7 +46,7 @@ class ClosedPortTest extends Story {
   }
 
   @Test
-  void norOneThatTheControllersReachNoWorseThanTheOthers() {
+  void aFewComplaintsDoNotBarAServerThatTheControllersReachNoWorseThanTheOthers() {
     List.of(a, b, c).forEach(ClosedPortTest::close);
 
     complainOf(a, 20);
@@ -65,7 +65,7 @@ class ClosedPortTest extends Story {
   }
 
   @Test
-  void soDoControllersThatAllStartFromASnapshot() {
+  void controllersThatAllStartFromASnapshotKeepItBarred() {
     close(a);
     complainOf(a, 20);
 
@@ -153,7 +153,7 @@ class ClosedPortTest extends Story {
   }
 
   @Test
-  void andOneThatHasLostASingleGroupWhileManyAreStoppedUntilItIsBack() {
+  void aServerThatHasLostOneGroupWhileManyAreStoppedLosesItsRangesUntilItIsBack() {
     List<Long> working = stopGroups(4);
 
     cluster.wires.get(a.name()).silent.add(0);
@@ -170,7 +170,7 @@ class ClosedPortTest extends Story {
   }
 
   @Test
-  void andOneWhosePortIsClosed() {
+  void aServerWhosePortIsClosedLosesItsRangesWhileGroupsAreStopped() {
     List<Long> working = stopGroups(2);
 
     close(a);

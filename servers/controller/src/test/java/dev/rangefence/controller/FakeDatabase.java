@@ -11,7 +11,7 @@ import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.history.Choice;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  */
 final class FakeDatabase {
   private final Map<String, Client> clients = new HashMap<>();
-  private final List<CommitMark> accounts = new ArrayList<>();
+  private final List<CommitLevel> accounts = new ArrayList<>();
   private long instance = 1;
   private List<String> ahead = List.of();
   private Map<String, String> unheard = Map.of();
@@ -80,16 +80,18 @@ final class FakeDatabase {
     return clients.get(name).commit(delay);
   }
 
-  /** Commits, and then waits as a store does (H8). Yields whether the controllers have the mark. */
+  /**
+   * Commits, and then waits as a store does (H8). Yields whether the controllers have the level.
+   */
   CompletableFuture<Boolean> recordedCommitFrom(String name) {
     Client client = clients.get(name);
     assertThat(client.passes()).isTrue();
     commits++;
     Instance at = now();
-    assertThat(client.gate.confirm(at.id(), at.mark())).isTrue();
+    assertThat(client.gate.confirm(at.id(), at.level())).isTrue();
     return client
         .gate
-        .whenRecorded(at.id(), at.mark())
+        .whenRecorded(at.id(), at.level())
         .thenApply(recorded -> client.acknowledgeIf(recorded, at));
   }
 
@@ -201,7 +203,7 @@ final class FakeDatabase {
     formerToken = new Token(1L << 38);
   }
 
-  /** A store that looks, and whose gate has the mark, is no longer shown that token. */
+  /** A store that looks, and whose gate has the level, is no longer shown that token. */
   void bringBackTheSuccessor() {
     successorIsUp = true;
   }
@@ -225,11 +227,11 @@ final class FakeDatabase {
   }
 
   private Instance now() {
-    return new Instance(instance, lineage, new CommitMark(life, List.of(admissions, commits)));
+    return new Instance(instance, lineage, new CommitLevel(life, List.of(admissions, commits)));
   }
 
   private final class Client extends ForwardingStore implements RestorableStore {
-    private Gate gate = new Gate(new Ruling.Open(instance, CommitMark.NONE));
+    private Gate gate = new Gate(new Ruling.Open(instance, CommitLevel.NONE));
     private boolean turnedToSuccessor;
     private final Wire wire;
     private final Loop loop;
@@ -248,13 +250,13 @@ final class FakeDatabase {
       Instance at = now();
       CompletableFuture<Boolean> reply = new CompletableFuture<>();
       loop.schedule(
-          delay, () -> reply.complete(acknowledgeIf(gate.confirm(at.id(), at.mark()), at)));
+          delay, () -> reply.complete(acknowledgeIf(gate.confirm(at.id(), at.level()), at)));
       return reply;
     }
 
     boolean acknowledgeIf(boolean allowed, Instance at) {
-      if (allowed && at.mark().life() == life) {
-        acknowledged = Math.max(acknowledged, at.mark().counts().getLast());
+      if (allowed && at.level().life() == life) {
+        acknowledged = Math.max(acknowledged, at.level().counts().getLast());
       }
       return allowed;
     }
@@ -287,7 +289,7 @@ final class FakeDatabase {
 
     @Override
     public CompletableFuture<Sighting> look() {
-      turnedToSuccessor |= successorIsUp && gate.mark().lastAdmission() == admissions;
+      turnedToSuccessor |= successorIsUp && gate.level().lastAdmission() == admissions;
       return later(() ->
           wire.cut || !adopted
               ? new Sighting.Unreachable(wire.cut ? "cut" : "adopt it", !wire.cut)
@@ -300,26 +302,28 @@ final class FakeDatabase {
     }
 
     @Override
-    public CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted) {
+    public CompletableFuture<Sighting> compare(Sighting seen, CommitLevel wanted) {
       Long shared = earlierAdmissions.floor(wanted.lastAdmission());
       return CompletableFuture.completedFuture(
-          shared != null && seen instanceof Instance found && found.mark().isPastAdmissionOf(wanted)
-              ? new Instance(found.id(), found.lineage(), found.mark().withLastAdmission(shared))
+          shared != null
+                  && seen instanceof Instance found
+                  && found.level().isPastAdmissionOf(wanted)
+              ? new Instance(found.id(), found.lineage(), found.level().withLastAdmission(shared))
               : seen);
     }
 
     @Override
-    public CompletableFuture<Boolean> accountsFor(long on, CommitMark wanted) {
+    public CompletableFuture<Boolean> accountsFor(long on, CommitLevel wanted) {
       return later(() ->
           accounts.stream()
               .anyMatch(each ->
                   each.commitsBehind(wanted) == 0
                       && each.lastAdmission()
-                          <= wanted.lastAdmission() + CommitMark.RISE_WITHIN_ADMISSION));
+                          <= wanted.lastAdmission() + CommitLevel.RISE_WITHIN_ADMISSION));
     }
 
     @Override
-    public CompletableFuture<?> giveUp(long on, CommitMark lost) {
+    public CompletableFuture<?> giveUp(long on, CommitLevel lost) {
       return later(() -> accounts.add(lost));
     }
 
@@ -354,7 +358,7 @@ final class FakeDatabase {
     }
 
     private Instance admitted(Token fresh) {
-      accounts.add(now().mark());
+      accounts.add(now().level());
       earlierAdmissions.add(admissions);
       admissions = Math.max(admissions + 1, fresh.value());
       confirmedByLife = commits;
@@ -362,7 +366,7 @@ final class FakeDatabase {
     }
 
     @Override
-    public CompletableFuture<Sighting> adopt(String host, CommitMark wanted) {
+    public CompletableFuture<Sighting> adopt(String host, CommitLevel wanted) {
       adopted = true;
       return look().thenCompose(seen -> compare(seen, wanted));
     }
@@ -375,9 +379,9 @@ final class FakeDatabase {
     private boolean passes() {
       boolean passes =
           !wire.cut
-              && gate.ruling() instanceof Ruling.Open(long admitted, CommitMark known)
+              && gate.ruling() instanceof Ruling.Open(long admitted, CommitLevel known)
               && admitted == instance
-              && now().mark().covers(known);
+              && now().level().covers(known);
       assertThat(passes && lacksAcknowledged()).as("a call gets through to a loss").isFalse();
       assertThat(passes && lifeAwaitsAdmission).as("a life is used unadmitted").isFalse();
       if (passes) {

@@ -403,7 +403,7 @@ class FallbackTest extends Story {
   }
 
   @Test
-  void soDoesItIfTheyLiveAndReachStorage() {
+  void aMoveWhoseGrantNeverArrivesFallsBackIfTheControllersLiveAndReachStorage() {
     releaseAsTheControllersAreCutOff();
 
     cluster.runFor(seconds(30));
@@ -412,7 +412,7 @@ class FallbackTest extends Story {
   }
 
   @Test
-  void andIfTheyStillHearTheServersThatCannotHearThem() {
+  void aMoveFallsBackIfTheControllersStillHearTheServersThatCannotHearThem() {
     var wires = cluster.world.wires();
     wires.onNext(
         LeaseMessage.Released.class::isInstance, () -> wires.hold("controller-*", "cache-*"));
@@ -425,7 +425,7 @@ class FallbackTest extends Story {
   }
 
   @Test
-  void andIfItIsTheRangeThatTheirNextLeaderMarks() {
+  void aMoveFallsBackIfTheNextLeaderStakesItsRange() {
     cluster.await(cluster.admin.move(Long.MAX_VALUE, a.name()));
     var wires = cluster.world.wires();
     wires.onNext(
@@ -492,7 +492,7 @@ class FallbackTest extends Story {
   }
 
   @Test
-  void soDoesOneThatTheNextLeaderCanGrantToNobody() {
+  void aReleasedRangeFallsBackIfTheNextLeaderCanGrantItToNobody() {
     var wires = cluster.world.wires();
     wires.holdAt("*", "*", LeaseMessage.Released.class::isInstance);
     cluster.admin.drain(a.name());

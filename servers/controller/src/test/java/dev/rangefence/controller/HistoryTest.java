@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.admin.AdminMessage.Loss;
 import dev.rangefence.core.Token;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.testkit.SimProcess;
@@ -70,14 +70,14 @@ class HistoryTest {
   @Test
   void whileALossIsRefusedTheLeaderSeeksAHostThatHasIt() {
     start(1);
-    CommitMark lost = database.gateOf(owner.name()).mark();
+    CommitLevel lost = database.gateOf(owner.name()).level();
 
     database.rollBack(1);
     database.failOver();
     cluster.runFor(seconds(5));
 
     assertRefused();
-    assertThat(database.gateOf(cluster.leader()).mark().covers(lost)).isTrue();
+    assertThat(database.gateOf(cluster.leader()).level().covers(lost)).isTrue();
   }
 
   @Test
@@ -85,7 +85,7 @@ class HistoryTest {
     start(1);
     database.restart();
     cluster.runFor(seconds(1));
-    CommitMark ofFormerPrimary = database.gateOf(owner.name()).mark();
+    CommitLevel ofFormerPrimary = database.gateOf(owner.name()).level();
     database.rollBack(1);
     database.failOver();
     cluster.runFor(seconds(1));
@@ -97,7 +97,7 @@ class HistoryTest {
 
     var gate = database.gateOf(cluster.leader());
     assertThat(gate.problem()).get().asString().contains("once every cache server has reported");
-    assertThat(ofFormerPrimary.covers(gate.mark())).as("the former primary would do").isFalse();
+    assertThat(ofFormerPrimary.covers(gate.level())).as("the former primary would do").isFalse();
 
     owner.process.resume();
     cluster.await(accepted);
@@ -156,7 +156,7 @@ class HistoryTest {
   }
 
   @Test
-  void theMarkOutlivesEveryProcess() {
+  void theLevelOutlivesEveryProcess() {
     start(1);
     for (String name : List.copyOf(cluster.controllers.keySet())) {
       cluster.crashController(name);
@@ -171,7 +171,7 @@ class HistoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCopyIsRefusedIfAServerDiedWithItsMark(boolean controllersRestart) {
+  void aCopyIsRefusedIfAServerDiedWithItsLevel(boolean controllersRestart) {
     start(1);
     assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
     owner.process.crash();
@@ -197,7 +197,7 @@ class HistoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soIsARollbackThatLooksLikeARestart(boolean controllersDieToo) {
+  void aRollbackThatLooksLikeARestartIsRefused(boolean controllersDieToo) {
     start(1);
     cluster.await(database.recordedCommitFrom(owner.name()));
     rollBackAsTheOwnerDies(controllersDieToo);
@@ -269,12 +269,12 @@ class HistoryTest {
     start(1);
     var gate = database.gateOf(owner.name());
     long former = ((Ruling.Open) gate.ruling()).instance();
-    CommitMark lost = gate.mark().max(CommitMark.of(gate.mark().life(), 1, 2));
+    CommitLevel lost = gate.level().max(CommitLevel.of(gate.level().life(), 1, 2));
     database.restart();
     cluster.runFor(seconds(1));
     assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
 
-    assertThat(gate.mark().covers(lost)).isTrue();
+    assertThat(gate.level().covers(lost)).isTrue();
     assertThat(gate.whenRecorded(former, lost)).isCompletedWithValue(false);
   }
 
@@ -378,14 +378,14 @@ class HistoryTest {
     start(1);
     Gate gate = database.gateOf(owner.name());
     long former = ((Ruling.Open) gate.ruling()).instance();
-    assertThat(gate.whenRecorded(former, CommitMark.NONE)).isCompletedWithValue(true);
+    assertThat(gate.whenRecorded(former, CommitLevel.NONE)).isCompletedWithValue(true);
     cluster.world.wires().hold(owner.name(), "controller-*");
     cluster.world.wires().hold("controller-*", owner.name());
     database.failOver();
     cluster.runFor(seconds(15));
 
     assertThat(commit(cluster.otherThan(owner))).isTrue();
-    assertThat(gate.whenRecorded(former, CommitMark.NONE)).isCompletedWithValue(false);
+    assertThat(gate.whenRecorded(former, CommitLevel.NONE)).isCompletedWithValue(false);
   }
 
   @Test
@@ -423,12 +423,12 @@ class HistoryTest {
   @ValueSource(longs = {1, 2, 3})
   void noLifeBeginsOnADatabaseWithTokensThatTheseControllersNeverIssued(long seed) {
     start(seed);
-    CommitMark before = database.gateOf(owner.name()).mark();
+    CommitLevel before = database.gateOf(owner.name()).level();
     database.showToken(new Token(1L << 38));
     database.failOver();
     cluster.runFor(seconds(5));
 
-    assertThat(database.gateOf(owner.name()).mark()).isEqualTo(before);
+    assertThat(database.gateOf(owner.name()).level()).isEqualTo(before);
 
     database.showToken(Token.NONE);
     cluster.runFor(seconds(25));
@@ -449,7 +449,8 @@ class HistoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoesARecoveryTakeItWhileTheServersOrTheControllersKnowBetter(boolean controllersKnow) {
+  void noRecoveryTakesAFormerDatabaseWhileTheServersOrTheControllersKnowBetter(
+      boolean controllersKnow) {
     start(1);
     if (controllersKnow) {
       cluster.owners.values().forEach(each -> each.process.crash());
@@ -464,7 +465,7 @@ class HistoryTest {
     assertRecoveryStops(cluster.admin.recover(), "accept-loss");
   }
 
-  /** Controllers that have just started may be a copy, whose mark only a former database has. */
+  /** Controllers that have just started may be a copy, whose level only a former database has. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHaltOverItsTokensEndsOnceItsSuccessorIsBackUnlessAllHaveRestarted(boolean restarted) {
@@ -521,7 +522,7 @@ class HistoryTest {
   /** Leases do end under the default term, but none while the database is in doubt (L11). */
   @ParameterizedTest
   @MethodSource("seedsAndThoseThatFailed")
-  void norDoesOneUnderTheDefaultTerm(long seed) {
+  void noLossGetsPastRandomFaultsUnderTheDefaultTerm(long seed) {
     start(seed, ControllerSettings.defaults());
     loseCommitsAmidFaults();
   }
@@ -614,7 +615,7 @@ class HistoryTest {
   @Test
   void aWitnessOfALaterLifeDoesNotMakeItsDatabasePassForWhole() {
     startInALateLife();
-    long lateLife = database.gateOf(owner.name()).mark().life();
+    long lateLife = database.gateOf(owner.name()).level().life();
     Runnable bringBack = database.copy();
     recoverBehindTheOwnersBack(this::restoreAnEarlyLife);
     assertRefused();
@@ -647,14 +648,14 @@ class HistoryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void alsoIfTheFenceOfARecoveryWouldTakeThem(int lost) {
+  void aServerThatReturnsTellsOfALossThoughARecoverysFenceWouldTakeItsCounts(int lost) {
     database.countInstalls();
 
     aServerThatReturnsTellsOfALossThoughOtherCommitsHaveTakenItsCounts(lost);
   }
 
   @Test
-  void butNotOfOneThatWasAcceptedWhileItWasAway() {
+  void aServerThatReturnsTellsOfNoLossThatWasAcceptedWhileItWasAway() {
     start(1);
     owner.process.pause();
     database.rollBack(1);
@@ -669,7 +670,7 @@ class HistoryTest {
   }
 
   @Test
-  void norIfTheDatabaseHadRestartedBeforeItWasRestored() {
+  void anAcceptedLossStaysAcceptedIfTheDatabaseHadRestartedBeforeItWasRestored() {
     acceptALossOfTwoAdmissionsBehindTheOwnersBack(() -> {});
   }
 
@@ -741,7 +742,7 @@ class HistoryTest {
   }
 
   @Test
-  void andNeedsNoWordIfItLacksNothing() {
+  void aRecoveryNeedsNoConsentIfTheDatabaseLacksNothing() {
     start(1);
     loseControllers(database::failOver);
 
@@ -819,7 +820,7 @@ class HistoryTest {
   }
 
   @Test
-  void norALossThatALiveServerKnowsOf() {
+  void aConsentCoversNoLossThatALiveServerKnowsOf() {
     start(1);
     loseControllers(() -> {
       database.rollBack(1);
@@ -834,7 +835,7 @@ class HistoryTest {
   }
 
   @Test
-  void norAHostThatAnswersWithOtherCommits() {
+  void aConsentCoversNoHostThatAnswersWithOtherCommits() {
     start(1);
     loseControllersAndServers(() -> database.divergeFrom("db2"));
 

@@ -337,7 +337,7 @@ class LeaseTest extends Story {
   }
 
   @Test
-  void soIsOneWhoseReadersOverloadItsBackups() {
+  void aLateServerWhoseReadersOverloadItsDeputiesIsEmptied() {
     complainWhile(List.of(b, c));
     assertThat(cluster.statusOf(a).state()).isEqualTo(State.UNFIT);
   }

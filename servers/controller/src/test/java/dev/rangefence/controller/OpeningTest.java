@@ -116,7 +116,7 @@ class OpeningTest extends Story {
   }
 
   @Test
-  void theyKeepItClosedThoughNoLoaderHasWrittenAnything() {
+  void recoveredControllersKeepItClosedThoughNoLoaderHasWrittenAnything() {
     loseTheControllers();
 
     assertThat(openness()).containsOnly(CLOSED);
@@ -136,7 +136,7 @@ class OpeningTest extends Story {
   }
 
   @Test
-  void theyKeepItOpenThoughOnlyOneBannerSaysSo() {
+  void recoveredControllersKeepItOpenThoughOnlyOneBannerSaysSo() {
     banner(Loading.BANNERS, SOURCE);
     banner(Loading.BANNERS.subList(0, 1), Loading.OPENED);
     cluster.await(cluster.admin.open());

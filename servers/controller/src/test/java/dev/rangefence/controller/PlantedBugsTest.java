@@ -38,7 +38,7 @@ final class PlantedBugsTest {
   @Test
   void aFormerDatabasePassesOnlyIfAnyHigherAdmissionWillDo() {
     Mutant mutant =
-        new Mutant("store.history.CommitMark", "isPastAdmissionOf", Mutant::returnFalse);
+        new Mutant("store.history.CommitLevel", "isPastAdmissionOf", Mutant::returnFalse);
     assertThat(FormerDatabase.failureOf(folder.resolve("sound"))).isNull();
     assertThat(mutant.failureOf(FormerDatabase.class, folder.resolve("mutant"))).isEqualTo(PASSED);
   }
@@ -78,13 +78,13 @@ final class PlantedBugsTest {
   }
 
   @Test
-  void withTheServersMarksUnheardItIsNot() {
+  void withTheServersLevelsUnheardItIsNot() {
     Mutant mutant = new Mutant(CHECK, "hear", CodeBuilder::return_);
     assertThat(mutant.failureOf(LostCommit.class, folder)).isEqualTo(UNNOTICED);
   }
 
   @Test
-  void norWithAnyDatabaseTakenForFit() {
+  void withAnyDatabaseTakenForFitTheLossIsNotNoticed() {
     Mutant mutant = new Mutant(CHECK, "isFit", Mutant::returnTrue);
     assertThat(mutant.failureOf(LostCommit.class, folder)).isEqualTo(UNNOTICED);
   }

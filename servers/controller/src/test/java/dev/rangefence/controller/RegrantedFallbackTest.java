@@ -66,7 +66,7 @@ class RegrantedFallbackTest extends Story {
   }
 
   @Test
-  void norUnderAThirdServersOffer() {
+  void aTargetWhoseTokenTheOldOwnerServesUnderDoesNotFallBackUnderAThirdServersOffer() {
     letAServeUnderTheTokenOfARecordedMove();
     cluster.world.wires().release("controller-*", c.name());
     cluster.runFor(seconds(1.5));

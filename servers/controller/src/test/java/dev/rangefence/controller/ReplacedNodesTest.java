@@ -40,7 +40,7 @@ class ReplacedNodesTest extends Story {
   @ExpectedToFail(
       value = "to old storage this is an outage of the controllers, during which hits go on",
       withExceptions = AssertionFailedError.class)
-  void norDoesOldStorageAfterTheClusterWasCreatedAnew() {
+  void oldStorageLetsNoServerAnswerAfterTheClusterWasCreatedAnew() {
     killControllers();
 
     new ControlPlane(2, folder.resolve("successor"), settings(), 1).settle(seconds(30));

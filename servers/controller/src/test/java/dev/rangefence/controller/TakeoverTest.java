@@ -42,7 +42,7 @@ class TakeoverTest extends Story {
   }
 
   @Test
-  void alsoIfOtherServersHaveJustBeenLate() {
+  void aCrashedOwnerIsReplacedQuicklyThoughOtherServersHaveJustBeenLate() {
     List.of(b, c).forEach(owner -> owner.process.pause());
     cluster.runFor(seconds(4));
     List.of(b, c).forEach(owner -> owner.process.resume());
@@ -53,7 +53,7 @@ class TakeoverTest extends Story {
   }
 
   @Test
-  void andWithinThreeSecondsIfMessagesTakeUpTo100Ms(@TempDir Path disk) {
+  void aCrashedOwnerIsReplacedWithinThreeSecondsIfMessagesTakeUpTo100Ms(@TempDir Path disk) {
     assertWritesResumeWithinThreeSeconds(Duration.ofMillis(100), disk);
   }
 
@@ -62,7 +62,7 @@ class TakeoverTest extends Story {
   @ExpectedToFail(
       value = "the term and the grace leave 0.4 s for all the messages of a takeover",
       withExceptions = AssertionError.class)
-  void andWithinThreeSecondsThoughMessagesAreSlow(@TempDir Path disk) {
+  void aCrashedOwnerIsReplacedWithinThreeSecondsThoughMessagesAreSlow(@TempDir Path disk) {
     assertWritesResumeWithinThreeSeconds(Duration.ofMillis(200), disk);
   }
 
@@ -82,7 +82,7 @@ class TakeoverTest extends Story {
   }
 
   @Test
-  void mostOfADeadOwnersRangesGoToTheirBackups() {
+  void mostOfADeadOwnersRangesGoToTheirDeputies() {
     RangeMap before = b.agent.map();
     List<Long> firsts =
         cluster.await(cluster.admin.ranges()).stream()
@@ -99,7 +99,7 @@ class TakeoverTest extends Story {
   }
 
   @Test
-  void butNoSurvivorGetsMoreThanItsShare(@TempDir Path disk) {
+  void noSurvivorGetsMoreThanItsShareOfADeadOwnersRanges(@TempDir Path disk) {
     cluster = new ControlPlane(1, disk, settings().withRanges(72).withSharder(false), 9);
     cluster.owners.values().stream().limit(3).forEach(owner -> owner.process.crash());
     cluster.runFor(seconds(10));

@@ -194,7 +194,7 @@ final class PlannersTest {
   }
 
   @Test
-  void butNotWhileAnotherReplicaThereIsCatchingUp() {
+  void noLeadGoesToANodeWhileAnotherReplicaThereIsCatchingUp() {
     threeGroups();
     runs(3, "abc", THIRDS.get(2));
     nodes.get("c").put(2, new ReplicaReport(2, 1, 1, false, null));
@@ -222,7 +222,7 @@ final class PlannersTest {
   }
 
   @Test
-  void soDoesOneThatStaysSlowUnderLightLoad() {
+  void aNodeThatStaysSlowUnderLightLoadGivesUpItsGroup() {
     threeGroups();
     takes("bc", 100, 5);
     takes("a", 100, 900);
@@ -233,7 +233,7 @@ final class PlannersTest {
   }
 
   @Test
-  void alsoIfThatLoadIsUneven() {
+  void aNodeThatStaysSlowUnderUnevenLoadGivesUpItsGroup() {
     threeGroups();
     takes("a", 100, 900);
 
@@ -248,7 +248,7 @@ final class PlannersTest {
   }
 
   @Test
-  void alsoIfSomeSecondsHaveNoWrite() {
+  void aSlowNodeGivesUpItsGroupThoughSomeSecondsHaveNoWrite() {
     threeGroups();
     takes("bc", 10, 5);
 
@@ -264,7 +264,7 @@ final class PlannersTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({"it is quick, 100, 5", "its group is hot, 2000, 250"})
-  void butNotIfNowAndThen(String story, int rate, int millis) {
+  void aSlowNodeKeepsItsGroupIfNowAndThen(String story, int rate, int millis) {
     threeGroups();
     takes("bc", 100, 5);
 
@@ -309,7 +309,7 @@ final class PlannersTest {
   }
 
   @Test
-  void norForStallsThatPass() {
+  void noLeadMovesForStallsThatPass() {
     threeGroups();
     takes("bc", 1000, 12);
     for (int stall = 0; stall < 10; stall++) {

@@ -121,8 +121,8 @@ final class MemoryPool {
 
     boolean tryTake(long bytes) {
       take(bytes); // First, so that two threads cannot both get the last of the memory.
-      long claim = heldBytes + (userBytes == null ? 0 : userBytes.get());
-      if (isPastAllowance() ? FairShare.allows(claim, limitBytes - usedBytes()) : !isExhausted()) {
+      long share = heldBytes + (userBytes == null ? 0 : userBytes.get());
+      if (isPastAllowance() ? FairShare.allows(share, limitBytes - usedBytes()) : !isExhausted()) {
         return true;
       }
       release(bytes);

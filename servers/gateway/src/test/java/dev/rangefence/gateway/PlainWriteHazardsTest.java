@@ -33,7 +33,7 @@ class PlainWriteHazardsTest {
 
   @Test
   @ExpectedToFail(value = RESENT, withExceptions = AssertionError.class)
-  void norDoesOneAtAnotherGateway() {
+  void aWriteThatIsResentAtAnotherGatewayUndoesNoRevocation() {
     loseRepliesAndRevoke(GRANT);
     revoker.atAnotherGateway("*").ask(GRANT);
 
@@ -42,7 +42,7 @@ class PlainWriteHazardsTest {
 
   @Test
   @ExpectedToFail(value = RESENT, withExceptions = AssertionError.class)
-  void norOneWhoseFirstConnectionSeemsOpen() {
+  void aResentWriteWhoseFirstConnectionSeemsOpenUndoesNoRevocation() {
     old.ask(GRANT);
     revoke();
     reconnected.ask(GRANT);
@@ -60,7 +60,7 @@ class PlainWriteHazardsTest {
 
   @Test
   @ExpectedToFail(value = RESENT, withExceptions = AssertionError.class)
-  void norASlowPipeline() {
+  void aResentSlowPipelineUndoesNoRevocation() {
     loseRepliesAndRevoke(GRANT, OTHER, GRANT);
     sendSlowly(reconnected, GRANT, OTHER, GRANT);
 
@@ -69,7 +69,7 @@ class PlainWriteHazardsTest {
 
   @Test
   @ExpectedToFail(value = RESENT, withExceptions = AssertionError.class)
-  void norALongPipeline() {
+  void aResentLongPipelineUndoesNoRevocation() {
     String[] pipeline =
         IntStream.rangeClosed(0, 10_000)
             .mapToObj(i -> i == 0 ? GRANT : "SET k" + i + " v")
@@ -103,7 +103,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  void norDoesOneThatWatchesItsKeyAgain() {
+  void aTransactionThatWatchesItsKeyAgainUndoesNoRevocation() {
     loseRepliesAndRevoke(WATCH);
     reconnected.ask(WATCH, "MULTI", GRANT, "EXEC");
 
@@ -111,7 +111,7 @@ class PlainWriteHazardsTest {
   }
 
   @Test
-  void norOneWhoseFailureWasLost() {
+  void aTransactionWhoseFailureWasLostUndoesNoRevocation() {
     old.ask(WATCH);
     revoke();
     old.ask("MULTI", GRANT, "EXEC", WATCH, "UNWATCH");
@@ -131,7 +131,7 @@ class PlainWriteHazardsTest {
 
   @Test
   @ExpectedToFail(value = CUT, withExceptions = AssertionError.class)
-  void norDoesItUndoARevocationAtAnotherGateway() {
+  void theRestOfACutTransactionUndoesNoRevocationAtAnotherGateway() {
     loseRepliesAndRevoke(WATCH, "MULTI");
     sendSlowly(revoker.atAnotherGateway("*"), GRANT, OTHER, "EXEC");
 

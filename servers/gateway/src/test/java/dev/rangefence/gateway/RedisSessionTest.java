@@ -98,7 +98,7 @@ class RedisSessionTest {
   }
 
   @Test
-  void norIsOneOfConflicts() {
+  void aLongPipelineOfConflictsIsNotRefused() {
     rig.ask(times(1000, "RF.CAS k 5 v"));
 
     for (int i = 0; i < 1000; i++) {

@@ -76,7 +76,7 @@ class CommandsTest {
   }
 
   @Test
-  void norIsAJobWhoseFlagsStandBesideOne() {
+  void aJobWhoseFlagsStandBesideACallForHelpIsNotDone() {
     Commands commands = new Commands(List.of(Length.class, Node.class));
 
     assertThat(commands.run(List.of("node", "--store", "a", "--help"))).isEqualTo(Exit.USAGE);

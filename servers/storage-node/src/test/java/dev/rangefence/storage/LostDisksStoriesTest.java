@@ -96,7 +96,7 @@ final class LostDisksStoriesTest {
 
   /** The abort that follows gives the old copy the very generation that the moved one has. */
   @Test
-  void norIsOneWhoseLogEndsInTheMiddleOfTheMove() {
+  void aTabletWhoseLogEndsInTheMiddleOfAMoveIsNotRevived() {
     goOnFromTheMiddleOfAMove();
   }
 
@@ -187,7 +187,7 @@ final class LostDisksStoriesTest {
 
   /** The cluster has grown, so the nodes that report are as many as it began with. */
   @Test
-  void norBesideAGroupThatHasLostAllItsDisks() {
+  void nodesThatAreOnlyDownAreNotGivenUpBesideAGroupThatHasLostAllItsDisks() {
     List<String> down = membersOf(tablet.group());
     storage.initialNodes = NODES.size() - down.size();
     membersOf(other).forEach(node -> storage.raft.addBlankReplica(node, Group.nameOf(99)));
@@ -250,7 +250,7 @@ final class LostDisksStoriesTest {
   }
 
   @Test
-  void soDoesOneWhoseOrderIsHeldOnItsWay() {
+  void aWordWhoseOrderIsHeldOnItsWayLapsesWithItsCommand() {
     List<String> down = membersOf(tablet.group());
     restartWithout(down, Map.of());
     world
@@ -270,7 +270,7 @@ final class LostDisksStoriesTest {
   }
 
   @Test
-  void andOneThatWasCarriedOutIsUndoneIfTheDisksReturnBeforeAnyKeyIsServed() {
+  void aWordThatWasCarriedOutIsUndoneIfTheDisksReturnBeforeAnyKeyIsServed() {
     List<String> down = membersOf(tablet.group());
     restartWithout(down, Map.of());
     world.await(storage.admin.reconcile(look().unowned(), true));
@@ -300,7 +300,7 @@ final class LostDisksStoriesTest {
   }
 
   @Test
-  void norDoesOneWhoseCopyOfATabletHasALaterGenerationThanTheOneThatWentOn() {
+  void aGivenUpGroupTakesNothingBackThoughItsCopyOfATabletHasALaterGeneration() {
     long before = end(tablet.group());
     moveAndWrite();
     List<String> down = membersOf(other);

@@ -21,7 +21,7 @@ final class PredecessorStoriesTest {
   @TempDir Path folder;
 
   @Test
-  void itStops() {
+  void aClusterThatHearsItsPredecessorStops() {
     assertThat(stopsIfCreatedAfter(Duration.ofDays(1))).isTrue();
   }
 
@@ -29,7 +29,7 @@ final class PredecessorStoriesTest {
   @ExpectedToFail(
       value = "the founders' clocks say which cluster is the older one",
       withExceptions = AssertionError.class)
-  void alsoIfItsClocksWereSetBack() {
+  void aClusterThatHearsItsPredecessorStopsThoughItsClocksWereSetBack() {
     assertThat(stopsIfCreatedAfter(Duration.ofDays(-1))).isTrue();
   }
 
@@ -37,7 +37,7 @@ final class PredecessorStoriesTest {
   @ExpectedToFail(
       value = "release 0.4.0 does not note that it has created a cluster empty",
       withExceptions = AssertionError.class)
-  void alsoIfAFormerReleaseCreatedIt() {
+  void aClusterThatHearsItsPredecessorStopsThoughAFormerReleaseCreatedIt() {
     SimStorage storage = new SimStorage(1, folder);
     storage.former.onControllers = true;
     storage.up();

@@ -46,14 +46,14 @@ final class UpgradeStoriesTest {
   }
 
   @Test
-  void orWhileTheOthersHaveYetToBeUpgraded() {
+  void aNodeThatWasDrainedWhileDownReturnsBeforeTheOthersAreUpgraded() {
     drainWithOneDownBeforeStorageIsUpgraded();
 
     assertThatItsReturnStopsNothing();
   }
 
   @Test
-  void orAfterTheControllersWereRecovered() {
+  void aNodeThatWasDrainedWhileDownReturnsAfterTheControllersWereRecovered() {
     drainWithOneDownBeforeStorageIsUpgraded();
     storage.former.onStorage = false;
     storage.world.runFor(Duration.ofSeconds(2));
@@ -65,7 +65,7 @@ final class UpgradeStoriesTest {
   @ExpectedToFail(
       value = "no disk knows of its groups, so it looks like a node that joined after a snapshot",
       withExceptions = AssertionError.class)
-  void evenIfTheyWereLostBeforeStorageWasUpgraded() {
+  void aNodeThatWasDrainedWhileDownReturnsIfTheControllersWereLostBeforeTheUpgrade() {
     drainWithOneDownBeforeStorageIsUpgraded();
     storage.former.onStorage = false;
 
@@ -76,7 +76,7 @@ final class UpgradeStoriesTest {
   @ExpectedToFail(
       value = "every disk is then as after a rollback in which the controllers lost nothing",
       withExceptions = AssertionError.class)
-  void orIfTheyAllRestartedWhileItWasDown() {
+  void aNodeThatWasDrainedWhileDownReturnsIfAllControllersRestartedMeanwhile() {
     controllersRestartTogether = true;
     drainWithOneDownBeforeStorageIsUpgraded();
     storage.former.onStorage = false;

@@ -177,7 +177,7 @@ final class WitnessStoriesTest {
   }
 
   @Test
-  void norDoesTheNextLeaderWhichServesOtherKeysWithNoController() {
+  void aNextLeaderShowsNoWriteThatIsNotOnRecordAndServesOtherKeysWithNoController() {
     Key other = leaveAWriteUnrecorded();
 
     storage.servers.keySet().stream()
@@ -190,7 +190,7 @@ final class WitnessStoriesTest {
   }
 
   @Test
-  void norDoesALeaderThatHasRestartedWhichLearnsFromItsFollowerWhatItMayShow() {
+  void aRestartedLeaderLearnsFromItsFollowerWhichWritesItMayShow() {
     Key other = leaveAWriteUnrecorded();
 
     storage.crash(leader);

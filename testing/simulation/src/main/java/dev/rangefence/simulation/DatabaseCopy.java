@@ -14,7 +14,7 @@ import dev.rangefence.store.MemoryStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,8 +28,8 @@ import java.util.random.RandomGenerator;
 
 /** The tables of one copy of a database, and the commits that made them (H1). */
 final class DatabaseCopy {
-  /** What a commit yielded, and its own mark. */
-  record Committed<R>(R result, CommitMark mark) {}
+  /** What a commit yielded, and its own level. */
+  record Committed<R>(R result, CommitLevel level) {}
 
   /** Runs each task at once, so that a commit is one step. */
   private record AtOnce(Clock clock, RandomGenerator random) implements Loop {
@@ -57,10 +57,10 @@ final class DatabaseCopy {
   private final MemoryStorage storage = new MemoryStorage();
   private final List<Consumer<DatabaseCopy>> log = new ArrayList<>();
   private final NavigableSet<Long> admissions = new TreeSet<>(List.of(0L));
-  private final List<CommitMark> accounts = new ArrayList<>();
-  private final Map<Key, CommitMark> writtenBy = new HashMap<>();
+  private final List<CommitLevel> accounts = new ArrayList<>();
+  private final Map<Key, CommitLevel> writtenBy = new HashMap<>();
   private final Set<Map.Entry<Key, Version>> versions = new HashSet<>();
-  private CommitMark mark = CommitMark.NONE;
+  private CommitLevel level = CommitLevel.NONE;
 
   DatabaseCopy(Loop loop) {
     this.loop = loop;
@@ -74,13 +74,13 @@ final class DatabaseCopy {
     return copy;
   }
 
-  CommitMark mark() {
-    return mark;
+  CommitLevel level() {
+    return level;
   }
 
   /** The commit that a read of {@code key} rests on. */
-  CommitMark markOf(Key key) {
-    return writtenBy.getOrDefault(key, CommitMark.NONE);
+  CommitLevel levelOf(Key key) {
+    return writtenBy.getOrDefault(key, CommitLevel.NONE);
   }
 
   /** Every version that each key has had here. */
@@ -94,7 +94,7 @@ final class DatabaseCopy {
 
   Committed<WriteResult> write(Write write, int slot) {
     log.add(copy -> copy.write(write, slot));
-    CommitMark own = count(slot);
+    CommitLevel own = count(slot);
     WriteResult result = tables.write(write).join();
     for (Change change : write.changes()) {
       if (result instanceof WriteResult.Applied
@@ -118,21 +118,21 @@ final class DatabaseCopy {
   void beginLife(long life, Token floor) {
     log.add(copy -> copy.beginLife(life, floor));
     countAdmission(floor);
-    mark = new CommitMark(life, mark.counts());
+    level = new CommitLevel(life, level.counts());
     tables.install(Interval.ALL, floor, HolderId.NOBODY).join();
     storage.dropGuards();
   }
 
-  boolean accountsFor(CommitMark wanted) {
+  boolean accountsFor(CommitLevel wanted) {
     return accounts.stream()
         .anyMatch(each ->
             each.commitsBehind(wanted) == 0
                 && each.lastAdmission()
-                    <= wanted.lastAdmission() + CommitMark.RISE_WITHIN_ADMISSION);
+                    <= wanted.lastAdmission() + CommitLevel.RISE_WITHIN_ADMISSION);
   }
 
   /** It is no counted commit, so a copy has it if it has the one before. */
-  void giveUp(CommitMark lost) {
+  void giveUp(CommitLevel lost) {
     accounts.add(lost);
     if (!log.isEmpty()) {
       log.add(log.removeLast().andThen(copy -> copy.giveUp(lost)));
@@ -140,15 +140,15 @@ final class DatabaseCopy {
   }
 
   private void countAdmission(Token token) {
-    accounts.add(mark);
-    mark = mark.withLastAdmission(Math.max(mark.lastAdmission() + 1, token.value()));
-    admissions.add(mark.lastAdmission());
+    accounts.add(level);
+    level = level.withLastAdmission(Math.max(level.lastAdmission() + 1, token.value()));
+    admissions.add(level.lastAdmission());
   }
 
-  private CommitMark count(int slot) {
-    long count = slot < mark.counts().size() ? mark.counts().get(slot) : 0;
-    CommitMark own = CommitMark.of(mark.life(), slot, count + 1);
-    mark = mark.max(own);
+  private CommitLevel count(int slot) {
+    long count = slot < level.counts().size() ? level.counts().get(slot) : 0;
+    CommitLevel own = CommitLevel.of(level.life(), slot, count + 1);
+    level = level.max(own);
     return own;
   }
 }

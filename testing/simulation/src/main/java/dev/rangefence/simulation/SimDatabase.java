@@ -62,7 +62,7 @@ final class SimDatabase {
   }
 
   Instance now() {
-    return new Instance(instance, lineage, copy.mark());
+    return new Instance(instance, lineage, copy.level());
   }
 
   Host hostOf(String process) {

@@ -22,7 +22,7 @@ import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.Choice;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
@@ -51,38 +51,38 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   /**
    * @param durable what the gate learns from it
    */
-  private record Answer<R>(R result, long instance, CommitMark restsOn, CommitMark durable) {}
+  private record Answer<R>(R result, long instance, CommitLevel restsOn, CommitLevel durable) {}
 
   @Override
   public CompletableFuture<Stored> read(Key key) {
-    return query(tables -> tables.read(key), copy -> copy.markOf(key));
+    return query(tables -> tables.read(key), copy -> copy.levelOf(key));
   }
 
   @Override
   public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
     return query(
         tables -> tables.stamps(keys),
-        copy -> keys.stream().map(copy::markOf).reduce(CommitMark.NONE, CommitMark::max));
+        copy -> keys.stream().map(copy::levelOf).reduce(CommitLevel.NONE, CommitLevel::max));
   }
 
   @Override
   public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
-    return query(tables -> tables.list(prefix, after, limit), DatabaseCopy::mark);
+    return query(tables -> tables.list(prefix, after, limit), DatabaseCopy::level);
   }
 
   @Override
   public CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit) {
-    return query(tables -> tables.listStamped(prefix, after, limit), DatabaseCopy::mark);
+    return query(tables -> tables.listStamped(prefix, after, limit), DatabaseCopy::level);
   }
 
   @Override
   public CompletableFuture<Page> scan(Cursor cursor) {
-    return query(tables -> tables.scan(cursor), DatabaseCopy::mark);
+    return query(tables -> tables.scan(cursor), DatabaseCopy::level);
   }
 
   @Override
   public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
-    return query(tables -> tables.isGuardedFor(holder, intervals), _ -> CommitMark.NONE);
+    return query(tables -> tables.isGuardedFor(holder, intervals), _ -> CommitLevel.NONE);
   }
 
   @Override
@@ -124,7 +124,7 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
         .thenCompose(Function.identity());
   }
 
-  /** It has new commits confirmed, so that this process's mark keeps up with the others'. */
+  /** It has new commits confirmed, so that this process's level keeps up with the others'. */
   @Override
   public CompletableFuture<Sighting> look() {
     Ruling ruling = gate.ruling();
@@ -132,7 +132,7 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
         .thenApply(seen -> {
           gate.note(seen);
           if (seen instanceof Instance found && admits(ruling, found)) {
-            gate.confirm(found.id(), found.mark());
+            gate.confirm(found.id(), found.level());
           }
           return seen;
         });
@@ -148,7 +148,7 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
     if (former == null || !(seen instanceof Instance found)) {
       return Choice.undisputed(seen);
     }
-    boolean ahead = database.formerAnswers && !found.mark().covers(former.now().mark());
+    boolean ahead = database.formerAnswers && !found.level().covers(former.now().level());
     return new Choice(
         seen,
         "the promoted host",
@@ -158,8 +158,8 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   }
 
   @Override
-  public CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted) {
-    if (!(seen instanceof Instance found) || !found.mark().isPastAdmissionOf(wanted)) {
+  public CompletableFuture<Sighting> compare(Sighting seen, CommitLevel wanted) {
+    if (!(seen instanceof Instance found) || !found.level().isPastAdmissionOf(wanted)) {
       return completedFuture(seen);
     }
     return roundTrip(() ->
@@ -168,22 +168,22 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
                 found.id(),
                 found.lineage(),
                 found
-                    .mark()
+                    .level()
                     .withLastAdmission(database.copy().admissionUpTo(wanted.lastAdmission())))
             : UNREACHABLE);
   }
 
   @Override
-  public CompletableFuture<Boolean> accountsFor(long instance, CommitMark mark) {
-    return ask(instance, copy -> copy.accountsFor(mark));
+  public CompletableFuture<Boolean> accountsFor(long instance, CommitLevel level) {
+    return ask(instance, copy -> copy.accountsFor(level));
   }
 
   @Override
-  public CompletableFuture<?> giveUp(long instance, CommitMark mark) {
+  public CompletableFuture<?> giveUp(long instance, CommitLevel level) {
     return ask(
         instance,
         copy -> {
-          copy.giveUp(mark);
+          copy.giveUp(level);
           return true;
         });
   }
@@ -211,7 +211,7 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
 
   /** The address has one host, which needs no word. */
   @Override
-  public CompletableFuture<Sighting> adopt(String host, CommitMark wanted) {
+  public CompletableFuture<Sighting> adopt(String host, CommitLevel wanted) {
     return look().thenCompose(seen -> compare(seen, wanted));
   }
 
@@ -236,14 +236,14 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   }
 
   private <R> CompletableFuture<R> query(
-      Function<Store, CompletableFuture<R>> query, Function<DatabaseCopy, CommitMark> restsOn) {
+      Function<Store, CompletableFuture<R>> query, Function<DatabaseCopy, CommitLevel> restsOn) {
     return throughGate(
         copy ->
             new Answer<>(
                 query.apply(copy.tables).join(),
                 host().now().id(),
                 restsOn.apply(copy),
-                copy.mark()),
+                copy.level()),
         SimDatabaseStore::unavailable);
   }
 
@@ -252,10 +252,11 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
     return this.<R>throughGate(
             copy -> {
               if (isStranded()) {
-                return new Answer<>(doubtful, host().now().id(), CommitMark.NONE, CommitMark.NONE);
+                return new Answer<>(
+                    doubtful, host().now().id(), CommitLevel.NONE, CommitLevel.NONE);
               }
               Committed<R> done = commit.apply(copy);
-              return new Answer<>(done.result(), database.now().id(), done.mark(), done.mark());
+              return new Answer<>(done.result(), database.now().id(), done.level(), done.level());
             },
             () -> completedFuture(refused))
         .exceptionally(_ -> doubtful);
@@ -290,9 +291,9 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   }
 
   private static boolean admits(Ruling ruling, Instance found) {
-    return ruling instanceof Ruling.Open(long admitted, CommitMark known)
+    return ruling instanceof Ruling.Open(long admitted, CommitLevel known)
         && admitted == found.id()
-        && found.mark().covers(known);
+        && found.level().covers(known);
   }
 
   private static <R> CompletableFuture<R> unavailable() {

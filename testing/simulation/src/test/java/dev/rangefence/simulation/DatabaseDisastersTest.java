@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.mutation.Mutant;
 import dev.rangefence.simulation.Violation.Check;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -22,7 +22,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class DatabaseDisastersTest {
   private static final int SEEDS = Integer.getInteger("seeds", 60);
-  private static final String RECORDER = "cache.owner.MarkRecorder";
+  private static final String RECORDER = "cache.owner.LevelRecorder";
   private static final String JUDGE = "controller.leader.HistoryJudge";
   private static final String CHECK = "controller.witness.DatabaseCheck";
   private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
@@ -49,7 +49,7 @@ class DatabaseDisastersTest {
   }
 
   @Test
-  void soIsOneThatIsShownOnceTheControllersAreSilent() {
+  void aWriteIsLostIfItIsShownOnceTheControllersAreSilent() {
     assertCaught(
         Check.NO_SILENT_LOSS,
         Mutant.replacingCalls(
@@ -57,20 +57,20 @@ class DatabaseDisastersTest {
   }
 
   @Test
-  void andOneThatOnlyTheLeadersMemoryHas() {
+  void aWriteIsLostIfOnlyTheLeadersMemoryHasIt() {
     ClassDesc judge = ClassDesc.of("dev.rangefence." + JUDGE);
-    ClassDesc mark = ClassDesc.of(CommitMark.class.getName());
+    ClassDesc level = ClassDesc.of(CommitLevel.class.getName());
     assertCaught(
         Check.NO_SILENT_LOSS,
         Mutant.replacingCalls(
             JUDGE,
             "tellRecorded",
-            "mark",
-            code -> code.pop().aload(0).getfield(judge, "acknowledged", mark)));
+            "level",
+            code -> code.pop().aload(0).getfield(judge, "acknowledged", level)));
   }
 
   @Test
-  void withNoComparisonOfMarksEveryRollbackPassesForARestart() {
+  void withNoComparisonOfLevelsEveryRollbackPassesForARestart() {
     assertCaught(
         Check.NO_SILENT_LOSS,
         new Mutant("store.history.Sighting", "objection", code -> code.aconst_null().areturn()));
@@ -97,7 +97,7 @@ class DatabaseDisastersTest {
   }
 
   @Test
-  void withTheServersMarksUnheardARecoveryTakesARollback() {
+  void withTheServersLevelsUnheardARecoveryTakesARollback() {
     assertCaught(
         TwoHosts.class, Check.NO_SILENT_LOSS, new Mutant(CHECK, "hear", CodeBuilder::return_));
   }
@@ -121,7 +121,7 @@ class DatabaseDisastersTest {
   }
 
   @Test
-  void soItDoesWithNoWaitForASilentHost() {
+  void withNoWaitForASilentHostARecoveryTakesTheOther() {
     assertCaught(
         TwoHosts.class,
         Check.NO_SILENT_LOSS,

@@ -53,7 +53,7 @@ class FanOutTest {
   @ExpectedToFail(
       value = "after each write of such a key, its owner is swamped until it is leased again",
       withExceptions = AssertionError.class)
-  void theyDoSoTooIfThatKeyIsWrittenOnceASecond() throws IOException {
+  void leasesRelieveTheOwnerOfACrowdsKeyThatIsWrittenOnceASecond() throws IOException {
     Shape shape = new Shape(300, 2, 1000, 10, 1, MESSAGES_PER_SECOND / 2, ofDays(1));
     try (Fleet fleet = new Fleet(shape, 1)) {
       fleet.runFor(ofSeconds(4));
@@ -118,7 +118,7 @@ class FanOutTest {
 
   @Test
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
-  void itMostlyDrainsAtOnceAndNeverLasts() throws IOException {
+  void theQueueAfterAStallMostlyDrainsAtOnceAndNeverLasts() throws IOException {
     List<Figures> firstSeconds = new ArrayList<>();
     for (long seed = 1; seed <= 5; seed++) {
       List<Figures> seconds = twoSecondsAfterAStall(seed);

@@ -22,7 +22,7 @@ class KilledWritersTest {
   }
 
   @Test
-  void withNoRollCallOneDoes() {
+  void withNoRollCallAKilledClientsGrantUndoesARevocation() {
     assertCaught(new Mutant("cache.keys.writes.Presence", "livedAfter", Mutant::returnTrue));
   }
 

@@ -22,22 +22,22 @@ class LateWritesTest {
   }
 
   @Test
-  void plainWritesAre() {
+  void plainWritesAreAppliedLate() {
     assertCaught(new Mutant("gateway.PlainWriters", "include", Mutant::returnTrue));
   }
 
   @Test
-  void soAreWritesOnTheVersionZero() {
+  void writesOnTheVersionZeroAreAppliedLate() {
     assertCaught(new Mutant("core.Version", "isExact", Mutant::returnTrue));
   }
 
   @Test
-  void soAreWritesOnAnAbsenceThatNeverEnds() {
+  void writesOnAnAbsenceThatNeverEndsAreAppliedLate() {
     assertCaught(new Mutant("core.internal.Absence", "lasts", Mutant::returnTrue));
   }
 
   @Test
-  void soAreBatchesThatDropTheirChecks() {
+  void batchesThatDropTheirChecksAreAppliedLate() {
     assertCaught(Mutant.replacingCalls("gateway.ExactBatch", "add", "check", code -> code.pop2()));
   }
 

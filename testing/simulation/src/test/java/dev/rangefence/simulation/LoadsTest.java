@@ -45,7 +45,7 @@ class LoadsTest {
   }
 
   @Test
-  void soTheyDoInLinkedMode() {
+  void linkedApplicationsThatAreLetInWhileItIsClosedReadHalfALoad() {
     assertCaught("application read", new Mutant("linked.LocalReads", "isOpen", Mutant::returnTrue));
   }
 
@@ -65,7 +65,7 @@ class LoadsTest {
   }
 
   @Test
-  void withTheUsualFirstTokensARecoveryOpensAClusterThatHasNoMarkYet() {
+  void withTheUsualFirstTokensARecoveryOpensAClusterThatHasNoBannerYet() {
     assertCaught(
         "not one whole source",
         Mutant.replacingCalls(
@@ -76,7 +76,7 @@ class LoadsTest {
   }
 
   @Test
-  void soItDoesOneThatHasNoTokenYetIfItTakesTheStorageForNew() {
+  void aRecoveryThatTakesTheStorageForNewOpensAClusterThatHasNoTokenYet() {
     assertCaught(
         "not one whole source",
         Mutant.replacingCalls(

@@ -52,7 +52,8 @@ public final class OwnOutcomesTest {
     "cache.keys.writes.Lineup, hidesAPut, Committed",
     "cache.keys.writes.Commit, mayBeAnothersFault, Refused"
   })
-  void notSoWithAPlantedBug(String type, String method, String wrongOutcome) {
+  void withAPlantedBugSomeWriteEndsOtherwiseThanItWouldHaveAlone(
+      String type, String method, String wrongOutcome) {
     Mutant mutant = new Mutant(type, method, Mutant::returnFalse);
 
     assertThat(

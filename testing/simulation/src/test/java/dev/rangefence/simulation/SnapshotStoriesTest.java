@@ -200,7 +200,7 @@ class SnapshotStoriesTest {
   }
 
   @Test
-  void soDoesAMove() {
+  void aMoveOutwaitsAWarranty() {
     raceUnderAWarranty(true);
   }
 
@@ -515,7 +515,7 @@ class SnapshotStoriesTest {
   @ExpectedToFail(
       value = "a tag with so many deleted keys has no stamp, so two of its pages wait for an owner",
       withExceptions = AssertionError.class)
-  void soArePagesOfATagWithManyDeletedKeys() {
+  void aDeadOwnersPagesOfATagWithManyDeletedKeysAreASnapshotLongBeforeItsLeaseEnds() {
     for (int first = 0; first <= StampedPage.MAX_TOMBSTONES; first += 1024) {
       Batch batch = new Batch();
       IntStream.range(first, first + 1024).forEach(i -> batch.delete(Key.of("{secret}old" + i)));

@@ -53,7 +53,7 @@ class StarvedClusterTest {
   @ExpectedToFail(
       value = "late answers bring pings and searches for leaders, which make the next ones later",
       withExceptions = AssertionError.class)
-  void theyDoSoAgain30SecondsAfterAStorageNodeDied() {
+  void slowNodesCarryALightLoadAgain30SecondsAfterAStorageNodeDied() {
     for (int seed = 1; seed <= 5; seed++) { // One of these passes by chance.
       cluster.close();
       startWith(seed);
@@ -73,7 +73,7 @@ class StarvedClusterTest {
   @ExpectedToFail(
       value = "searches for leaders take the CPU that the users' few calls need, for good",
       withExceptions = AssertionError.class)
-  void theyDoSoWithoutIt() {
+  void starvedNodesServeAgainWithoutGettingMoreCpu() {
     assertThat(percentDoneAfter30Seconds(ofMillis(20), () -> {})).isEqualTo(100);
   }
 
@@ -102,7 +102,7 @@ class StarvedClusterTest {
   @ExpectedToFail(
       value = "with no controller the leases lapse, and every read then goes to slow storage",
       withExceptions = AssertionError.class)
-  void norIfTheControllersRestartJustThen() {
+  void noReadFailsIfTheControllersRestartWhileTheyAndStorageAreSlow() {
     assertThat(percentReadAroundASlowSpell(true)).isEqualTo(100);
   }
 
@@ -136,7 +136,7 @@ class StarvedClusterTest {
   @ExpectedToFail(
       value = "a timer waits for the work that is before it on the client's loop",
       withExceptions = AssertionError.class)
-  void alsoInAClientThatIsShortOfCpu() {
+  void aReadEndsAtItsTimeoutInAClientThatIsShortOfCpu() {
     assertThat(longestReadAroundAnOutage(ofMillis(20))).isBetween(ofSeconds(4), ofMillis(5500));
   }
 
@@ -176,7 +176,7 @@ class StarvedClusterTest {
   @ExpectedToFail(
       value = "the fills of a dead server's keys take the CPU that the survivors' hits need",
       withExceptions = AssertionError.class)
-  void alsoIfFillsAreDear() {
+  void mostQueriesAreAnsweredAfterAServerDiedThoughFillsAreDear() {
     assertThat(percentDoneAfterAKill(ofMillis(16))).isGreaterThan(50);
   }
 
@@ -217,7 +217,7 @@ class StarvedClusterTest {
   @ExpectedToFail(
       value = "queries are refused, though storage could read every key within their timeout",
       withExceptions = AssertionError.class)
-  void norAtASharperTurn() {
+  void noQueryFailsAtASharpTurnToColdKeys() {
     assertThat(percentDoneOnColdKeys(1000, false)).isEqualTo(100);
   }
 
@@ -225,7 +225,7 @@ class StarvedClusterTest {
   @ExpectedToFail(
       value = "the takeover and the fills together outlast the timeout",
       withExceptions = AssertionError.class)
-  void norAtAColdStart() {
+  void noQueryFailsAtAColdStart() {
     assertThat(percentDoneOnColdKeys(200, true)).isEqualTo(100);
   }
 

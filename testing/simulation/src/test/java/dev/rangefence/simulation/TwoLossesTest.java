@@ -108,7 +108,7 @@ public final class TwoLossesTest {
   }
 
   @Test
-  void withVersionsUncomparedItDoes(@TempDir Path disk) {
+  void withVersionsUncomparedASealOutlivesTheKeysThatWereReadBack(@TempDir Path disk) {
     assertThat(acceptingLosses(false).failureOf(TwoLossesTest.class, disk, "seal"))
         .contains("unsealed pieces");
   }

@@ -28,7 +28,7 @@ public final class UnheardReservationTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"cut off", "never reserved"})
-  void itSaysNotFoundOnlyIfItIgnoresTheMark(String story) throws IOException {
+  void aServerSaysNotFoundOnlyIfItIgnoresTheReservationKey(String story) throws IOException {
     Mutant ignores = new Mutant("cache.keys.Shards", "exists", Mutant::returnFalse);
 
     assertThat(failureOf(story)).isNull();

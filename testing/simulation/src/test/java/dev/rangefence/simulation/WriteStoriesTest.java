@@ -144,7 +144,7 @@ class WriteStoriesTest extends WriteStory {
   }
 
   @Test
-  void norDoesOneWithNoConditionOnceItsDeadlineHasPassed() {
+  void aKilledClientsGrantWithNoConditionUndoesNoRevocationAfterItsDeadline() {
     stalledGrant("app", ofSeconds(60));
     assertGrantExpiresWithItsClient();
   }
@@ -159,7 +159,7 @@ class WriteStoriesTest extends WriteStory {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5})
-  void norIfItsFirstAttemptTookLongToBeRefused(int stalls) {
+  void aKilledClientsGrantUndoesNoRevocationThoughItsFirstAttemptTookLongToBeRefused(int stalls) {
     stalledGrant("app", ofSeconds(60));
     for (int stall = 1; stall <= stalls; stall++) {
       int refusals = stall;
@@ -263,7 +263,7 @@ class WriteStoriesTest extends WriteStory {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 500, 2500})
-  void soDoesOneThatIsTheFirstCallAfterTheLinkHasHealed(int idleMillis) {
+  void aKilledClientsGrantExpiresInTimeIfItIsTheFirstCallAfterTheLinkHasHealed(int idleMillis) {
     assertThat(writeOverASlowLink()).isInstanceOf(Committed.class);
     assertThat(writeOverASlowLink()).isInstanceOf(Committed.class);
     world.runFor(ofMillis(idleMillis));

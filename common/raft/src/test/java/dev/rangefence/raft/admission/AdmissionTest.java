@@ -159,7 +159,7 @@ class AdmissionTest extends HandPlayedGroup {
   }
 
   @Test
-  void butTheSecondFoundingNeverYieldsToCopiesFromBeforeIt() {
+  void aSecondFoundingNeverYieldsToCopiesFromBeforeIt() {
     found(3);
     node(0).kill();
     Roster.Image old = node(0).disk.roster();
@@ -187,7 +187,7 @@ class AdmissionTest extends HandPlayedGroup {
   }
 
   @Test
-  void norIfTheWallClockWasSetBackBetweenThem() {
+  void abandonedDisksDoNotOutvoteTheirSuccessorThoughTheWallClockWasSetBack() {
     assertTwoDisksThatWereGivenUpWait(Duration.ofHours(-1));
   }
 
@@ -204,7 +204,7 @@ class AdmissionTest extends HandPlayedGroup {
   }
 
   @Test
-  void theyStayOutThoughEveryVoterAnswersAndNoWitnessDoes() {
+  void disksFromAfterASnapshotStayOutThoughEveryVoterAnswersAndNoWitnessDoes() {
     List<Disk> abandoned = goBackWithTheClock();
     witnessesAreSkipped = true;
     node(0).disk = abandoned.get(0);
@@ -217,7 +217,7 @@ class AdmissionTest extends HandPlayedGroup {
   }
 
   @Test
-  void norDoesOneGetInThroughALeaderWithALowerTerm() {
+  void noAbandonedDiskGetsInThroughALeaderWithALowerTerm() {
     List<Disk> abandoned = goBackWithTheClock();
     // A peer's failed bid has left it as high a term, so this disk has not outrun them all.
     node(1).disk = new Disk(node(1).disk.roster(), abandoned.get(0).term(), node(1).disk.log());
@@ -281,7 +281,7 @@ class AdmissionTest extends HandPlayedGroup {
   }
 
   @Test
-  void norIsOneOfThemTheLongestLogOnceTheRostersAreDeleted() {
+  void noAbandonedDiskIsTheLongestLogOnceTheRostersAreDeleted() {
     Disk givenUp = goOnFromACopy(Duration.ofMinutes(1)).getFirst();
     node(0).disk = givenUp;
     node(1).wipe();

@@ -23,7 +23,7 @@ public class PlantedAncestryTest {
 
   @ParameterizedTest
   @CsvSource({"two return", "no witness", "a leader", "founded again"})
-  void withoutTheWallClockNoneDoes(String story) {
+  void withoutTheWallClockNoAbandonedDiskGetsIn(String story) {
     Mutant mutant = new Mutant("raft.admission.Boot", "termAt", code -> code.lconst_0().lreturn());
     assertThat(mutant.failureOf(PlantedAncestryTest.class, story)).isEqualTo("null");
   }
@@ -35,8 +35,9 @@ public class PlantedAncestryTest {
         catchThrowable(() -> {
           switch (story) {
             case "two return" -> test.disksFromAfterASnapshotOfEveryMachineSayWhyTheyStayOut(2);
-            case "no witness" -> test.theyStayOutThoughEveryVoterAnswersAndNoWitnessDoes();
-            case "a leader" -> test.norDoesOneGetInThroughALeaderWithALowerTerm();
+            case "no witness" ->
+                test.disksFromAfterASnapshotStayOutThoughEveryVoterAnswersAndNoWitnessDoes();
+            case "a leader" -> test.noAbandonedDiskGetsInThroughALeaderWithALowerTerm();
             default -> test.twoDisksOfAHistoryThatWasGivenUpDoNotOutvoteItsSuccessor();
           }
         }));

@@ -18,7 +18,7 @@ class RollCallTest {
   }
 
   @Test
-  void aMajorityOfOneHalfIsNot() {
+  void aMajorityOfOneHalfIsNotEnough() {
     assertThat(new RollCall(intact("b"), List.of(intact("d"))).occasion()).isEmpty();
     assertThat(new RollCall(intact("b"), List.of(intact("a"))).occasion()).isEmpty();
   }

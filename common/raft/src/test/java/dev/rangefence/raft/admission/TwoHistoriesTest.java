@@ -21,7 +21,7 @@ public class TwoHistoriesTest {
   }
 
   @Test
-  void alsoIfTheSnapshotWasOfRunningMachines() {
+  void theLaterHistoryIsKeptIfTheSnapshotWasOfRunningMachines() {
     assertThat(failures("live", TwoHistories::playWithALiveSnapshot)).isEmpty();
   }
 
@@ -29,7 +29,7 @@ public class TwoHistoriesTest {
   @ExpectedToFail(
       value = "a short standstill passes for a pause, so both histories have one term",
       withExceptions = AssertionError.class)
-  void andIfItHeldTheirMemoryAndWasOnlySecondsOld() {
+  void theLaterHistoryIsKeptIfTheSnapshotHeldMemoryAndWasOnlySecondsOld() {
     assertThat(failures("young", TwoHistories::playWithAYoungSnapshotOfMemory)).isEmpty();
   }
 

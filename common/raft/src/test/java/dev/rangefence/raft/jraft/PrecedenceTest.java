@@ -17,7 +17,7 @@ class PrecedenceTest {
   }
 
   @Test
-  void oneThatGoesLastStandsOnceTheOthersHaveLongFailed() {
+  void aReplicaThatGoesLastStandsOnceTheOthersHaveLongFailed() {
     first.goLast();
     for (int i = 0; i < Precedence.GO_LAST_TICKS; i++) {
       assertThat(first.mayAskForPreVotes()).isFalse();
@@ -27,7 +27,7 @@ class PrecedenceTest {
   }
 
   @Test
-  void itGoesLastNoLongerOnceALeaderHasReachedIt() {
+  void aReplicaGoesLastNoLongerOnceALeaderHasReachedIt() {
     first.goLast();
     first.heardFromLeader();
     assertThat(first.mayAskForPreVotes()).isTrue();

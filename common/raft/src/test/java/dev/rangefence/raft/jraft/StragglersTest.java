@@ -33,7 +33,7 @@ class StragglersTest {
           loop.clock());
 
   @Test
-  void itsLogIsKeptForTheNextAttempt() {
+  void aNewcomersLogIsKeptForTheNextAttempt() {
     endTheAttempt();
 
     world.runFor(Duration.ofSeconds(2));
@@ -42,7 +42,7 @@ class StragglersTest {
   }
 
   @Test
-  void butNotIfNoneComes() {
+  void aNewcomersLogIsNotKeptIfNoFurtherAttemptComes() {
     endTheAttempt();
 
     world.runFor(Duration.ofSeconds(12));

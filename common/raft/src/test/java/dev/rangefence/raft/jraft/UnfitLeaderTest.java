@@ -18,7 +18,7 @@ class UnfitLeaderTest {
   @TempDir Path root;
 
   @Test
-  void oneThatCannotBeDialledHandsOverAndSaysWhy() throws IOException {
+  void aLeaderThatCannotBeDialledHandsOverAndSaysWhy() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
       TestNode unfit = group.leader();
       unfit.firewalled = true;
@@ -32,7 +32,7 @@ class UnfitLeaderTest {
 
   /** It can ask both peers for a vote, and they only each other. Starved, they often lose to it. */
   @Test
-  void oneThatCannotBeDialledIsNotElectedWhileTheOthersAreSlowToAgree() throws IOException {
+  void aReplicaThatCannotBeDialledIsNotElectedWhileTheOthersAreSlowToAgree() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
       TestNode unfit = group.leader();
       group.losing =
@@ -68,7 +68,7 @@ class UnfitLeaderTest {
   }
 
   @Test
-  void oneWhoseLoopHangsFallsSilent() throws IOException {
+  void aLeaderWhoseLoopHangsFallsSilent() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
       TestNode unfit = group.leader();
       CompletableFuture<Void> end = new CompletableFuture<>();
@@ -85,12 +85,12 @@ class UnfitLeaderTest {
   }
 
   @Test
-  void oneThatCannotBeDialledHandsOverInTheMiddleOfACopy() throws IOException {
+  void aLeaderThatCannotBeDialledHandsOverInTheMiddleOfACopy() throws IOException {
     handsOverDuringACopy(unfit -> unfit.firewalled = true);
   }
 
   @Test
-  void soDoesOneWhoseDiskIsFull() throws IOException {
+  void aLeaderWhoseDiskIsFullHandsOverInTheMiddleOfACopy() throws IOException {
     handsOverDuringACopy(unfit -> unfit.freeBytes = 0);
   }
 

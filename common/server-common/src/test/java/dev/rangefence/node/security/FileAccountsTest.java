@@ -123,7 +123,7 @@ class FileAccountsTest {
   }
 
   @Test
-  void norDoesACommentInAnotherEncoding() throws IOException {
+  void aCommentInAnotherEncodingHoldsUpNoRevocation() throws IOException {
     Files.writeString(file, "rangefence-users 1\n# ada est allée\n# end\n", ISO_8859_1);
     accounts.reload();
 
@@ -132,7 +132,7 @@ class FileAccountsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"# managed\n%s", "%s# ada has left", "---\n%s", "%sbob read H"})
-  void norDoesALineBeforeTheHeaderOrAfterTheEnd(String around) throws IOException {
+  void aLineBeforeTheHeaderOrAfterTheEndHoldsUpNoRevocation(String around) throws IOException {
     String text = around.replace("%s", "rangefence-users 1\n# end\n");
     Files.writeString(file, text.replace("H", UsersFile.hash("first")));
     accounts.reload();

@@ -7,8 +7,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Stands between one process and the database, and keeps the mark of all that the process has
- * acknowledged or shown. Nothing passes once it is closed, so the mark that is read after closing
+ * Stands between one process and the database, and keeps the level of all that the process has
+ * acknowledged or shown. Nothing passes once it is closed, so the level that is read after closing
  * it is final (H2). Any thread.
  */
 public final class Gate {
@@ -19,16 +19,16 @@ public final class Gate {
   /** One failed look may be a connection that is about to be replaced. */
   private static final int FAILED_LOOKS_IN_AN_OUTAGE = 3;
 
-  /** Has marks kept where they outlive both this process and the database's disk (H8). */
+  /** Has levels kept where they outlive both this process and the database's disk (H8). */
   @FunctionalInterface
   public interface Recorder {
     /**
-     * Yields true once {@code mark}, which this gate has confirmed on {@code instance}, is kept.
+     * Yields true once {@code level}, which this gate has confirmed on {@code instance}, is kept.
      * Yields false if the controllers do not answer, or no longer admit that instance. Any thread.
      */
-    CompletableFuture<Boolean> whenRecorded(long instance, CommitMark mark);
+    CompletableFuture<Boolean> whenRecorded(long instance, CommitLevel level);
 
-    /** Whether a mark is likely to be kept soon. No answer's truth rests on it. Any thread. */
+    /** Whether a level is likely to be kept soon. No answer's truth rests on it. Any thread. */
     default boolean isAnswering() {
       return true;
     }
@@ -41,7 +41,7 @@ public final class Gate {
   private int failedLooks;
   private String lastFailure = "";
   private Ruling ruling;
-  private CommitMark mark = CommitMark.NONE;
+  private CommitLevel level = CommitLevel.NONE;
 
   public Gate(Ruling first) {
     ruling = first;
@@ -55,7 +55,7 @@ public final class Gate {
 
   /**
    * Opens the gate to whichever instance a process has met at its start. The next ruling drops the
-   * mark, since that instance may be a copy which the cluster has never used.
+   * level, since that instance may be a copy which the cluster has never used.
    */
   public synchronized void openOnTrial(Ruling.Open met) {
     follow(met);
@@ -65,31 +65,31 @@ public final class Gate {
   public synchronized void follow(Ruling next) {
     if (onTrial) {
       onTrial = false;
-      mark = CommitMark.NONE;
+      level = CommitLevel.NONE;
     }
     ruling = next;
     if (next instanceof Ruling.Open open) {
-      mark = mark.max(open.mark());
+      level = level.max(open.level());
     }
   }
 
-  /** The ruling for a call that starts now. An open one has this gate's mark. */
+  /** The ruling for a call that starts now. An open one has this gate's level. */
   public synchronized Ruling ruling() {
-    return ruling instanceof Ruling.Open open ? new Ruling.Open(open.instance(), mark) : ruling;
+    return ruling instanceof Ruling.Open open ? new Ruling.Open(open.instance(), level) : ruling;
   }
 
-  public synchronized CommitMark mark() {
-    return mark;
+  public synchronized CommitLevel level() {
+    return level;
   }
 
   /**
    * Notes commits that {@code instance} has made durable, on its standby too. They may be
    * acknowledged only if this returns true.
    */
-  public synchronized boolean confirm(long instance, CommitMark durable) {
+  public synchronized boolean confirm(long instance, CommitLevel durable) {
     boolean open = isOpenTo(instance);
     if (open) {
-      mark = mark.max(durable);
+      level = level.max(durable);
     }
     return open;
   }
@@ -105,8 +105,8 @@ public final class Gate {
   }
 
   /** Whether an answer from {@code instance} that rests on these commits may be shown (H5). */
-  public synchronized boolean mayShow(long instance, CommitMark restsOn) {
-    return isOpenTo(instance) && mark.covers(restsOn);
+  public synchronized boolean mayShow(long instance, CommitLevel restsOn) {
+    return isOpenTo(instance) && level.covers(restsOn);
   }
 
   /**
@@ -131,7 +131,7 @@ public final class Gate {
    * An answer that rests on these commits leaves only if this yields true (H8). None does outside
    * the controllers' term, since the cluster may have gone on with another copy (H7).
    */
-  public CompletableFuture<Boolean> whenRecorded(long instance, CommitMark restsOn) {
+  public CompletableFuture<Boolean> whenRecorded(long instance, CommitLevel restsOn) {
     return isRulingCurrent()
         ? recorder.whenRecorded(instance, restsOn)
         : CompletableFuture.completedFuture(false);

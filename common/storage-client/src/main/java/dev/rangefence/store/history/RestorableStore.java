@@ -28,7 +28,7 @@ public interface RestorableStore extends Store {
   CompletableFuture<Sighting> look();
 
   /**
-   * Like {@link #look}, for controllers that have no mark. It turns to the primary that has come
+   * Like {@link #look}, for controllers that have no level. It turns to the primary that has come
    * furthest and compares every named host with it (H9), so it waits for each to answer or fail.
    */
   CompletableFuture<Choice> lookAtLatest();
@@ -37,17 +37,17 @@ public interface RestorableStore extends Store {
    * Yields {@code seen} without its admissions after the last one of {@code wanted}. If it never
    * had that one, it then lacks a commit, however high its counts are (H3).
    */
-  CompletableFuture<Sighting> compare(Sighting seen, CommitMark wanted);
+  CompletableFuture<Sighting> compare(Sighting seen, CommitLevel wanted);
 
   /**
-   * Whether {@code instance} had the commits of {@code mark} when it left that mark's admission, or
-   * they were given up (H10). It fails with {@link dev.rangefence.store.StoreUnavailable} if the
+   * Whether {@code instance} had the commits of {@code level} when it left that level's admission,
+   * or they were given up (H10). It fails with {@link dev.rangefence.store.StoreUnavailable} if the
    * instance does not answer.
    */
-  CompletableFuture<Boolean> accountsFor(long instance, CommitMark mark);
+  CompletableFuture<Boolean> accountsFor(long instance, CommitLevel level);
 
-  /** Has {@code instance} account for {@code mark}. It fails like {@link #accountsFor}. */
-  CompletableFuture<?> giveUp(long instance, CommitMark mark);
+  /** Has {@code instance} account for {@code level}. It fails like {@link #accountsFor}. */
+  CompletableFuture<?> giveUp(long instance, CommitLevel level);
 
   /**
    * Makes a commit on {@code instance}, which is in life {@code life}, that no other copy has (H2).
@@ -70,7 +70,7 @@ public interface RestorableStore extends Store {
    * does. Later looks turn there, unless it lacks {@code wanted} while another is in use. It is
    * unfit if the store's address has no such host.
    */
-  CompletableFuture<Sighting> adopt(String host, CommitMark wanted);
+  CompletableFuture<Sighting> adopt(String host, CommitLevel wanted);
 
   /**
    * Finds out whether the admitted instance takes commits, for the gate's {@link Gate#problem}. It

@@ -4,9 +4,9 @@ import dev.rangefence.core.codec.Tag;
 
 /** What the leading controller has decided about the database. */
 public sealed interface Ruling {
-  /** Use this instance and no other, for as long as it has the commits of {@code mark}. */
+  /** Use this instance and no other, for as long as it has the commits of {@code level}. */
   @Tag(1)
-  record Open(long instance, CommitMark mark) implements Ruling {}
+  record Open(long instance, CommitLevel level) implements Ruling {}
 
   /**
    * Use no instance.

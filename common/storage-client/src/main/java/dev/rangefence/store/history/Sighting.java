@@ -8,14 +8,14 @@ public sealed interface Sighting {
    * Why a database that looks like this cannot be used by a cluster that has acknowledged {@code
    * acknowledged}, and what to do. Null if it can be, or if nothing was seen.
    */
-  default @Nullable String objection(CommitMark acknowledged) {
+  default @Nullable String objection(CommitLevel acknowledged) {
     return switch (this) {
       case Unreachable _ -> null;
       case Unfit(String why) -> why;
-      case Instance found when found.mark().covers(acknowledged) -> null;
+      case Instance found when found.level().covers(acknowledged) -> null;
       case Instance found ->
           "the database lacks acknowledged commits (at least "
-              + Math.max(1, found.mark().commitsBehind(acknowledged))
+              + Math.max(1, found.level().commitsBehind(acknowledged))
               + "): it was restored, or a standby that lagged was promoted. Bring back the"
               + " database that has them, or give them up with 'rangefence accept-loss'";
     };
@@ -25,10 +25,10 @@ public sealed interface Sighting {
    * For a comparison with {@code wanted}. A life that was begun but never admitted excuses no
    * missing commit: the cluster may have gone on with another copy of the database since (H3).
    */
-  default Sighting inLifeOf(CommitMark wanted) {
-    return this instanceof Instance(long id, long lineage, CommitMark mark)
-            && mark.life() > wanted.life()
-        ? new Instance(id, lineage, new CommitMark(wanted.life(), mark.counts()))
+  default Sighting inLifeOf(CommitLevel wanted) {
+    return this instanceof Instance(long id, long lineage, CommitLevel level)
+            && level.life() > wanted.life()
+        ? new Instance(id, lineage, new CommitLevel(wanted.life(), level.counts()))
         : this;
   }
 
@@ -52,7 +52,7 @@ public sealed interface Sighting {
    * @param id changes with every restart, fail-over, restore and new life
    * @param lineage changes with the timeline, and when tables are loaded anew
    */
-  record Instance(long id, long lineage, CommitMark mark) implements Sighting {
-    public static final Instance NONE = new Instance(0, 0, CommitMark.NONE);
+  record Instance(long id, long lineage, CommitLevel level) implements Sighting {
+    public static final Instance NONE = new Instance(0, 0, CommitLevel.NONE);
   }
 }

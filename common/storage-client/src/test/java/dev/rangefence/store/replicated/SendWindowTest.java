@@ -12,17 +12,17 @@ class SendWindowTest {
   private static final int WRITE_BYTES = 4096;
 
   @Test
-  void itOpensThoughEveryReplyTakesOverAQuarterOfASecond() {
+  void theWindowOpensThoughEveryReplyTakesOverAQuarterOfASecond() {
     assertThat(writesInFlight(280, 280)).isGreaterThan(100);
   }
 
   @Test
-  void andThoughOnlySomeDo() {
+  void theWindowOpensThoughSomeRepliesTakeOverAQuarterOfASecond() {
     assertThat(writesInFlight(230, 260)).isGreaterThan(100);
   }
 
   @Test
-  void itClosesWellBeforeWritesWouldBeResent() {
+  void theWindowClosesWellBeforeWritesWouldBeResent() {
     assertThat(writesInFlight(800, 800)).isLessThanOrEqualTo(4);
   }
 

@@ -50,7 +50,7 @@ class LoopFutureTest {
   }
 
   @Test
-  void soDoesOneThatWasDerivedAfterItsSourceHadEnded() {
+  void aStageThatWasDerivedAfterItsSourceHadEndedLetsGoOfIt() {
     CompletableFuture<Integer> length = lengthOfASecondRead();
 
     assertThatNoValueIsHeld();

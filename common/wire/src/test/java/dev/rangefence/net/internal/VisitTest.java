@@ -96,7 +96,7 @@ class VisitTest {
   }
 
   @Test
-  void norDoesItWaitForATimerThatBlocks() {
+  void aVisitorDoesNotWaitForATimerThatBlocks() {
     CompletableFuture<Void> inside = new CompletableFuture<>();
     loop.schedule(0, () -> hold(inside));
     inside.join();

@@ -152,7 +152,7 @@ class AdmissionTest {
   }
 
   @Test
-  void norDoesOneThatStaysColdForLonger() {
+  void aServerThatStaysColdForLongerCostsNoRead() {
     capacity = CAPACITY / 10;
     world.after(ofMillis(4500).toNanos(), () -> capacity = CAPACITY);
     offer(CAPACITY / 2, ofSeconds(10));

@@ -10,7 +10,7 @@ import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Ruling;
 import java.time.Duration;
 import java.util.List;
@@ -112,7 +112,7 @@ public sealed interface LeaseMessage {
    * {@link Ruled}. After a ruling that closed the database it is final (H2).
    */
   @Tag(20)
-  record Acknowledged(long round, CommitMark mark) implements LeaseMessage {}
+  record Acknowledged(long round, CommitLevel level) implements LeaseMessage {}
 
   /** Only release 0.4.1 sends it, and the leader ignores it. */
   @Tag(21)
@@ -149,9 +149,11 @@ public sealed interface LeaseMessage {
   @Tag(70)
   record Fronts() implements LeaseMessage {}
 
-  /** The controllers have committed this mark for the instance of the latest {@link Ruled} (H8). */
+  /**
+   * The controllers have committed this level for the instance of the latest {@link Ruled} (H8).
+   */
   @Tag(51)
-  record Recorded(CommitMark mark) implements LeaseMessage {}
+  record Recorded(CommitLevel level) implements LeaseMessage {}
 
   /**
    * Answers {@link Hello} with a term, and all of the lease's ranges as of change {@code number}.

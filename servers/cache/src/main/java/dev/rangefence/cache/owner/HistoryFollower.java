@@ -6,7 +6,7 @@ import dev.rangefence.control.lease.LeaseMessage.Ruled;
 import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
@@ -32,14 +32,14 @@ final class HistoryFollower {
   private final RestorableStore store;
   private final Loop loop;
   private final LeaseKeeper keeper;
-  private final MarkRecorder recorder;
+  private final LevelRecorder recorder;
   private final Testimony testimony;
   private final Runnable endTenures;
   private Timer ticker = Timer.NONE;
   private Ruled ruled =
       new Ruled(0, new Ruling.Closed(false, "the controllers have yet to examine the database"));
   private @Nullable String objection;
-  private CommitMark reported = CommitMark.NONE;
+  private CommitLevel reported = CommitLevel.NONE;
 
   /** The life of the database that this server's entries may come from. */
   private long lifeServed = NO_LIFE;
@@ -56,7 +56,7 @@ final class HistoryFollower {
   HistoryFollower(RestorableStore store, Loop loop, LeaseKeeper keeper, Runnable endTenures) {
     this.store = store;
     this.loop = loop;
-    this.recorder = new MarkRecorder(loop, this::reportNews);
+    this.recorder = new LevelRecorder(loop, this::reportNews);
     this.testimony = new Testimony(store, this::onTwoHistories);
     this.keeper = keeper;
     this.endTenures = endTenures;
@@ -100,16 +100,16 @@ final class HistoryFollower {
 
   void onRecorded(LeaseMessage.Recorded answer) {
     unansweredReports = 0;
-    testimony.onRecorded(answer.mark());
-    recorder.onRecorded(answer.mark());
+    testimony.onRecorded(answer.level());
+    recorder.onRecorded(answer.level());
   }
 
   Acknowledged acknowledged() {
-    return new Acknowledged(ruled.round(), store.gate().mark().max(testimony.recorded()));
+    return new Acknowledged(ruled.round(), store.gate().level().max(testimony.recorded()));
   }
 
   private void tick() {
-    CommitMark mark = store.gate().mark();
+    CommitLevel level = store.gate().level();
     if (ruled.ruling() instanceof Ruling.Open open) {
       testimony.whileAdmitted(open.instance());
       soundOutLeader();
@@ -118,7 +118,7 @@ final class HistoryFollower {
     }
     if (!looking) {
       looking = true;
-      store.look().thenAccept(sighting -> onSighting(sighting, mark));
+      store.look().thenAccept(sighting -> onSighting(sighting, level));
     }
   }
 
@@ -132,11 +132,11 @@ final class HistoryFollower {
     }
   }
 
-  /** {@code mark} is from before the look, or later commits would seem to be missing. */
-  private void onSighting(Sighting sighting, CommitMark mark) {
+  /** {@code level} is from before the look, or later commits would seem to be missing. */
+  private void onSighting(Sighting sighting, CommitLevel level) {
     looking = false;
     compareWithRuling(sighting);
-    String found = sighting.objection(mark);
+    String found = sighting.objection(level);
     if (!closed
         && !(sighting instanceof Sighting.Unreachable(_, boolean unadopted) && !unadopted)) {
       boolean changed = found != null || objection != null;
@@ -161,7 +161,7 @@ final class HistoryFollower {
     }
   }
 
-  /** The mark that this server reports from now on has every database refused (H10). */
+  /** The level that this server reports from now on has every database refused (H10). */
   private void onTwoHistories() {
     if (!closed) {
       LOG.log(
@@ -170,7 +170,7 @@ final class HistoryFollower {
               + " of");
       store
           .gate()
-          .follow(new Ruling.Open(Sighting.Instance.NONE.id(), store.gate().mark().forked()));
+          .follow(new Ruling.Open(Sighting.Instance.NONE.id(), store.gate().level().forked()));
       setGate();
       report();
     }
@@ -181,7 +181,7 @@ final class HistoryFollower {
     Ruling ruling = objection == null ? ruled.ruling() : new Ruling.Closed(true, objection);
     switch (ruling) {
       case Ruling.Open open -> {
-        serveOnly(open.mark().life(), "the database was restored or has failed over");
+        serveOnly(open.level().life(), "the database was restored or has failed over");
         store.gate().trustRulingWhile(this::isAwaited);
         store.gate().recordWith(recorder);
         store.gate().follow(open);
@@ -204,13 +204,13 @@ final class HistoryFollower {
   }
 
   private void reportNews() {
-    if (!store.gate().mark().equals(reported)) {
+    if (!store.gate().level().equals(reported)) {
       report();
     }
   }
 
   private void report() {
-    reported = store.gate().mark();
+    reported = store.gate().level();
     keeper.send(new Acknowledged(ruled.round(), reported));
   }
 }

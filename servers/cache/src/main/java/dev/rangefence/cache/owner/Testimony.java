@@ -1,6 +1,6 @@
 package dev.rangefence.cache.owner;
 
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.RestorableStore;
 import java.util.LinkedHashMap;
@@ -16,12 +16,12 @@ final class Testimony {
   private final RestorableStore store;
   private final Runnable onLoss;
 
-  /** By instance, the marks from leases that have ended. */
-  private final SequencedMap<Long, CommitMark> unheard = new LinkedHashMap<>();
+  /** By instance, the levels from leases that have ended. */
+  private final SequencedMap<Long, CommitLevel> unheard = new LinkedHashMap<>();
 
   private Gate gate;
   private long instance;
-  private CommitMark recorded = CommitMark.NONE;
+  private CommitLevel recorded = CommitLevel.NONE;
   private boolean asking;
 
   Testimony(RestorableStore store, Runnable onLoss) {
@@ -30,18 +30,18 @@ final class Testimony {
     this.onLoss = onLoss;
   }
 
-  CommitMark recorded() {
+  CommitLevel recorded() {
     forgetFormerCluster();
     return recorded;
   }
 
-  void onRecorded(CommitMark mark) {
-    recorded = recorded.max(mark);
+  void onRecorded(CommitLevel level) {
+    recorded = recorded.max(level);
   }
 
   /** Within one lease, no instance is admitted without this server's report (H2). */
   void onNewLease() {
-    if (!recorded().equals(CommitMark.NONE)) {
+    if (!recorded().equals(CommitLevel.NONE)) {
       unheard.put(instance, recorded);
     }
   }
@@ -50,9 +50,9 @@ final class Testimony {
   void whileAdmitted(long admitted) {
     if (admitted != instance) {
       instance = admitted;
-      recorded = CommitMark.NONE;
+      recorded = CommitLevel.NONE;
     }
-    Map.Entry<Long, CommitMark> oldest = unheard.firstEntry();
+    Map.Entry<Long, CommitLevel> oldest = unheard.firstEntry();
     if (oldest != null && oldest.getKey() != admitted && !asking) {
       asking = true;
       store
@@ -78,7 +78,7 @@ final class Testimony {
   private void forgetFormerCluster() {
     if (!gate.equals(store.gate())) {
       gate = store.gate();
-      recorded = CommitMark.NONE;
+      recorded = CommitLevel.NONE;
       unheard.clear();
     }
   }

@@ -3,7 +3,7 @@ package dev.rangefence.controller.leader;
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.store.Store;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Sighting;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +25,7 @@ public final class Adoption {
       return CompletableFuture.completedFuture(
           new AdminMessage.Refused("this cluster does not keep its data in PostgreSQL"));
     }
-    CommitMark wanted = state.database().mark();
+    CommitLevel wanted = state.database().level();
     return database
         .adopt(host, wanted)
         .thenApply(seen ->

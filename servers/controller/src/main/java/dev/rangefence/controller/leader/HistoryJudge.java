@@ -7,7 +7,7 @@ import dev.rangefence.control.lease.LeaseMessage.Ruled;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.core.Token;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rules which instance of the database the cluster may use (H2 to H6), and commits the marks that
+ * Rules which instance of the database the cluster may use (H2 to H6), and commits the levels that
  * cache servers wait for (H8).
  *
  * <pre>
@@ -36,9 +36,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A restart and a rollback look alike until the database is compared with all that was
- * acknowledged, which the committed mark covers. An examination ends only when the holder of every
- * lease has closed its gate and reported its mark, or its lease has ended. Until then nobody writes
- * to the new instance, whose counts therefore cannot catch up with the mark and hide a loss.
+ * acknowledged, which the committed level covers. An examination ends only when the holder of every
+ * lease has closed its gate and reported its level, or its lease has ended. Until then nobody
+ * writes to the new instance, whose counts therefore cannot catch up with the level and hide a
+ * loss.
  *
  * <p>The holder of a lease that ended in silence may be cut off with the former database, but takes
  * no answer from it (H7). A primary that nobody has adopted is never seen here (H6).
@@ -60,7 +61,7 @@ final class HistoryJudge {
    *
    * @param complete whether every lease's holder has closed its gate and reported
    */
-  private record Evidence(CommitMark wanted, boolean complete) {}
+  private record Evidence(CommitLevel wanted, boolean complete) {}
 
   private final LeaderTerm term;
   private final ControllerState state;
@@ -70,10 +71,10 @@ final class HistoryJudge {
   /** The leases whose holders have answered the current ruling. */
   private final Set<Long> answered = new HashSet<>();
 
-  /** Each server's latest mark, until it has been told that this is committed. */
-  private final Map<ServerRecord, CommitMark> unrecorded = new LinkedHashMap<>();
+  /** Each server's latest level, until it has been told that this is committed. */
+  private final Map<ServerRecord, CommitLevel> unrecorded = new LinkedHashMap<>();
 
-  private CommitMark acknowledged;
+  private CommitLevel acknowledged;
   private @Nullable Ruled ruled;
 
   /** The instance that is refused until an operator accepts it. */
@@ -97,7 +98,7 @@ final class HistoryJudge {
     this.state = state;
     this.leases = leases;
     this.store = store;
-    this.acknowledged = state.database().mark();
+    this.acknowledged = state.database().level();
     this.lastSightNanos = term.nanos();
     term.every(RestorableStore.LOOK_PAUSE, this::tick);
     term.every(REVIEW_PAUSE, this::review);
@@ -111,16 +112,16 @@ final class HistoryJudge {
   }
 
   void onAcknowledged(ServerRecord from, Acknowledged report) {
-    // The database that has such a mark lacks what these controllers have acknowledged (H10).
+    // The database that has such a level lacks what these controllers have acknowledged (H10).
     boolean forks =
         state.database().lineage() != Instance.NONE.lineage()
-            && report.mark().isForeignTo(acknowledged);
-    acknowledged = acknowledged.max(forks ? report.mark().forked() : report.mark());
-    if (state.database().mark().covers(report.mark())) {
+            && report.level().isForeignTo(acknowledged);
+    acknowledged = acknowledged.max(forks ? report.level().forked() : report.level());
+    if (state.database().level().covers(report.level())) {
       tellRecorded(from);
     } else {
-      unrecorded.put(from, report.mark());
-      recordMark();
+      unrecorded.put(from, report.level());
+      recordLevel();
     }
     if (ruled != null && ruled.round() == report.round()) {
       answered.add(from.id());
@@ -144,7 +145,7 @@ final class HistoryJudge {
   AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
     if (lacking != null
         && (lacking.id() != lossAcceptedOn || request.equals(AdminMessage.AcceptLoss.QUESTION))) {
-      long commits = Math.max(1, lacking.mark().commitsBehind(acknowledged));
+      long commits = Math.max(1, lacking.level().commitsBehind(acknowledged));
       AdminMessage.Loss loss = AdminMessage.Loss.of(lacking.id(), commits);
       if (loss.instance() != request.instance()) {
         return loss;
@@ -184,15 +185,15 @@ final class HistoryJudge {
   }
 
   /** One commit at a time, which all the reports that came during the one before it share. */
-  private void recordMark() {
-    if (!recording && !state.database().mark().covers(acknowledged)) {
+  private void recordLevel() {
+    if (!recording && !state.database().level().covers(acknowledged)) {
       recording = true;
-      term.commit(new Command.RaiseMark(acknowledged))
+      term.commit(new Command.RaiseLevel(acknowledged))
           .thenRun(() -> {
             recording = false;
             unrecorded.keySet().forEach(this::tellRecorded);
-            unrecorded.values().removeIf(state.database().mark()::covers);
-            recordMark();
+            unrecorded.values().removeIf(state.database().level()::covers);
+            recordLevel();
           });
     }
   }
@@ -200,13 +201,13 @@ final class HistoryJudge {
   /** Under any other ruling nothing waits, and the next one has each server report again. */
   private void tellRecorded(ServerRecord server) {
     if (ruled != null && !isInDoubt()) {
-      server.send(new Recorded(state.database().mark()));
+      server.send(new Recorded(state.database().level()));
     }
   }
 
   private void tick() {
-    acknowledged = acknowledged.max(store.gate().mark());
-    recordMark();
+    acknowledged = acknowledged.max(store.gate().level());
+    recordLevel();
     if (!judging) {
       judging = true;
       Evidence known = new Evidence(acknowledged, isClosedToAll());
@@ -246,7 +247,7 @@ final class HistoryJudge {
       lacking = sighting instanceof Instance found ? found : null;
       examined = Instance.NONE.id();
       Ruling refusal = new Ruling.Closed(true, objection);
-      // The store seeks another host by the gate's mark, which may lack what only servers have
+      // The store seeks another host by the gate's level, which may lack what only servers have
       // seen.
       store.gate().follow(new Ruling.Open(Instance.NONE.id(), known.wanted()));
       store.gate().follow(refusal);
@@ -274,7 +275,7 @@ final class HistoryJudge {
         rule(EXAMINING);
       }
     } else if (found.lineage() == admitted.lineage()
-        && found.mark().life() == known.wanted().life()) {
+        && found.level().life() == known.wanted().life()) {
       lacking = null;
       beginAdmission(found);
     } else {
@@ -296,14 +297,14 @@ final class HistoryJudge {
                     new Instance(Instance.NONE.id(), found.lineage(), acknowledged)));
     forgotten
         .thenCompose(_ -> term.commit(new Command.TakeFloor()))
-        .thenCompose(fresh -> store.admit(found.id(), found.mark().life(), new Token(fresh)))
+        .thenCompose(fresh -> store.admit(found.id(), found.level().life(), new Token(fresh)))
         .thenAccept(done -> onCommitted(found, done, this::admit));
   }
 
   /** The life is numbered by a token, so that no two histories ever share one. */
   private void beginLife(Instance found) {
     judging = true;
-    long lastLife = Math.max(found.mark().life(), acknowledged.life());
+    long lastLife = Math.max(found.level().life(), acknowledged.life());
     term.commit(new Command.TakeFloor())
         .thenCompose(
             floor -> beginUnlessForeign(found, Math.max(floor, lastLife + 1), new Token(floor)))
@@ -312,7 +313,7 @@ final class HistoryJudge {
 
   /**
    * A database with a token that these controllers never issued has another history, whatever its
-   * counts. They halt at their next look at its tokens (I4), and must not take its mark before.
+   * counts. They halt at their next look at its tokens (I4), and must not take its level before.
    */
   private CompletableFuture<Sighting> beginUnlessForeign(Instance found, long life, Token floor) {
     return store
@@ -333,8 +334,8 @@ final class HistoryJudge {
     }
     return CompletableFuture.allOf(
         Stream.concat(
-                state.endedAdmissions().marks().stream()
-                    .filter(it -> !found.mark().isPastAdmissionOf(it)),
+                state.endedAdmissions().levels().stream()
+                    .filter(it -> !found.level().isPastAdmissionOf(it)),
                 Stream.of(acknowledged))
             .map(lost -> store.giveUp(found.id(), lost))
             .toArray(CompletableFuture[]::new));
@@ -359,9 +360,9 @@ final class HistoryJudge {
   /** Takes the new life and lineage, but not yet the instance, which then looks restarted. */
   private void takeLife(Instance begun) {
     take(
-        new Instance(Instance.NONE.id(), begun.lineage(), begun.mark()),
+        new Instance(Instance.NONE.id(), begun.lineage(), begun.level()),
         () -> {
-          // The store chooses its host by the gate's mark, and the old one fits a former primary.
+          // The store chooses its host by the gate's level, and the old one fits a former primary.
           store.gate().follow(admitted());
           store.gate().follow(EXAMINING);
           rule(EXAMINING);
@@ -379,7 +380,7 @@ final class HistoryJudge {
           judging = false;
           lacking = null;
           lossAcceptedOn = Instance.NONE.id();
-          acknowledged = acknowledged.max(instance.mark());
+          acknowledged = acknowledged.max(instance.level());
           then.run();
         });
   }
@@ -394,7 +395,7 @@ final class HistoryJudge {
     }
     switch (ruling) {
       case Ruling.Open open ->
-          LOG.log(Level.INFO, "the database is in use, in life " + open.mark().life());
+          LOG.log(Level.INFO, "the database is in use, in life " + open.level().life());
       case Ruling.Closed(boolean refused, String reason) ->
           LOG.log(refused ? Level.ERROR : Level.INFO, reason);
     }

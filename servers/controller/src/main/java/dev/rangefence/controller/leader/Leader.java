@@ -98,7 +98,7 @@ public final class Leader {
     leaderTerm.setHolding(true);
     if (store instanceof RestorableStore database) {
       // A process starts out open to whichever instance it finds, which may lack commits (H2).
-      database.gate().follow(new Ruling.Open(state.database().id(), state.database().mark()));
+      database.gate().follow(new Ruling.Open(state.database().id(), state.database().level()));
     }
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
     this.mapFeed = new MapFeed(leaderTerm, state, leases);

@@ -7,7 +7,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.ClusterVersion;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
 import java.util.List;
@@ -141,7 +141,7 @@ public sealed interface Command {
 
   /** Notes commits that the database has acknowledged (H1). */
   @Tag(31)
-  record RaiseMark(CommitMark mark) implements Command {}
+  record RaiseLevel(CommitLevel level) implements Command {}
 
   /** Opens the cluster, or tells rebuilt controllers that it has yet to open (I9). */
   @Tag(32)

@@ -6,7 +6,7 @@ import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +48,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   /** Written only on PostgreSQL, once the cluster's version is 0.5. */
   @Tag(7)
-  record Version7(Version5 rest, boolean fronts, List<CommitMark> endedAdmissions)
+  record Version7(Version5 rest, boolean fronts, List<CommitLevel> endedAdmissions)
       implements Stored {}
 
   /** A snapshot's second file, which 0.4.0 neither writes nor reads. */
@@ -114,7 +114,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     Stored old = state.closed() ? new Version4(whole) : plain;
     Version5 versioned = new Version5(whole, state.closed(), state.version());
     Stored ofV04 = state.fronts() ? new Version6(versioned) : versioned;
-    List<CommitMark> ended = state.endedAdmissions().marks();
+    List<CommitLevel> ended = state.endedAdmissions().levels();
     Stored current =
         ended.isEmpty() || state.version().compareTo(ClusterVersion.V0_5) < 0
             ? ofV04

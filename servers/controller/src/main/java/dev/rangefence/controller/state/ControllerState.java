@@ -17,7 +17,7 @@ import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.store.HolderId;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -257,7 +257,7 @@ public final class ControllerState {
     return fronts;
   }
 
-  /** The database's instance that was last admitted, and the mark of what is acknowledged (H1). */
+  /** The database's instance that was last admitted, and the level of what is acknowledged (H1). */
   public Instance database() {
     return database;
   }
@@ -320,10 +320,10 @@ public final class ControllerState {
       case Command.Doubt(List<Interval> silent) ->
           effects.trusted.addAll(doubts.set(silent, lastToken));
       case Command.AdmitDatabase(Instance instance) -> {
-        endedAdmissions.add(database.mark());
-        admit(instance, instance.mark());
+        endedAdmissions.add(database.level());
+        admit(instance, instance.level());
       }
-      case Command.RaiseMark(CommitMark mark) -> admit(database, mark);
+      case Command.RaiseLevel(CommitLevel level) -> admit(database, level);
     }
     if (effects.joined.size() + effects.spans.size() + effects.left.size() > 0) {
       maps.apply(new MapUpdate(epoch(), epoch() + 1, effects.joined, effects.spans, effects.left));
@@ -339,8 +339,8 @@ public final class ControllerState {
     }
   }
 
-  private void admit(Instance instance, CommitMark mark) {
-    database = new Instance(instance.id(), instance.lineage(), database.mark().max(mark));
+  private void admit(Instance instance, CommitLevel level) {
+    database = new Instance(instance.id(), instance.lineage(), database.level().max(level));
   }
 
   private void create(Command.Create create) {

@@ -7,7 +7,7 @@ import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.history.Choice;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the database on which a recovery may go on (H9). The controllers have lost their mark, but
+ * Finds the database on which a recovery may go on (H9). The controllers have lost their level, but
  * the cache servers may have theirs, and each of the database's servers has its own. This must come
  * before the fence, since that is a commit, and would take the count of one that is missing.
  */
@@ -38,7 +38,7 @@ public final class DatabaseCheck {
   private static final Duration CONSENT = Duration.ofSeconds(3);
 
   private final LeaderTerm term;
-  private CommitMark heard = CommitMark.NONE;
+  private CommitLevel heard = CommitLevel.NONE;
   private @Nullable Instance lacking;
   private long lossAcceptedOn = Instance.NONE.id();
   private volatile @Nullable String objection;
@@ -54,8 +54,8 @@ public final class DatabaseCheck {
   }
 
   /** Notes what a cache server has acknowledged, or controllers that are not empty know of. */
-  public void hear(CommitMark mark) {
-    heard = heard.max(mark);
+  public void hear(CommitLevel level) {
+    heard = heard.max(level);
   }
 
   /** Tokens number the lives, and the next life must outrank any that was given up (H9). */
@@ -82,7 +82,7 @@ public final class DatabaseCheck {
   public @Nullable AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
     if (lacking != null) {
       var loss =
-          AdminMessage.Loss.of(lacking.id(), Math.max(1, lacking.mark().commitsBehind(heard)));
+          AdminMessage.Loss.of(lacking.id(), Math.max(1, lacking.level().commitsBehind(heard)));
       if (loss.instance() != request.instance()) {
         return loss;
       }
@@ -112,7 +112,7 @@ public final class DatabaseCheck {
   }
 
   private void look(RestorableStore database, CompletableFuture<Instance> fit) {
-    CommitMark wanted = heard; // Commits that come after the look would seem to be missing.
+    CommitLevel wanted = heard; // Commits that come after the look would seem to be missing.
     database
         .lookAtLatest()
         .thenAccept(choice ->
@@ -125,7 +125,7 @@ public final class DatabaseCheck {
       RestorableStore database,
       Choice choice,
       Sighting seen,
-      CommitMark wanted,
+      CommitLevel wanted,
       CompletableFuture<Instance> fit) {
     noteLoss(null, null);
     noteUnheard(choice.unheard().keySet());
@@ -160,11 +160,11 @@ public final class DatabaseCheck {
 
   /** The next leader may first meet a former primary, and must know better. */
   private void choose(Instance found, CompletableFuture<Instance> fit) {
-    term.commit(new Command.RaiseMark(found.mark().ofLastAdmission()))
+    term.commit(new Command.RaiseLevel(found.level().ofLastAdmission()))
         .thenRun(() -> fit.complete(found));
   }
 
-  private boolean isFit(Choice choice, Instance found, CommitMark wanted) {
+  private boolean isFit(Choice choice, Instance found, CommitLevel wanted) {
     if (!choice.ahead().isEmpty()) {
       // Each standby counts as ahead at first, so only a lasting dispute refuses a command.
       noteLoss(null, term.passed(SILENCE, disputedSinceNanos) ? describeDispute(choice) : null);

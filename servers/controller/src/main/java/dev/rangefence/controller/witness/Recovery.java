@@ -73,7 +73,7 @@ final class Recovery implements GuardInstaller.Listener {
               // The ruling on it follows once the controllers work again.
               database
                   .gate()
-                  .follow(new Ruling.Open(instance.id(), instance.mark().ofLastAdmission()));
+                  .follow(new Ruling.Open(instance.id(), instance.level().ofLastAdmission()));
               fence();
             } else {
               done.completeExceptionally(
@@ -93,7 +93,7 @@ final class Recovery implements GuardInstaller.Listener {
    */
   private CompletableFuture<Sighting> endAdmission(RestorableStore database, Instance found) {
     return database
-        .admitBefore(found.id(), found.mark().life(), fence)
+        .admitBefore(found.id(), found.level().life(), fence)
         .thenApplyAsync(seen -> seen, leaderTerm::soon);
   }
 
@@ -118,7 +118,7 @@ final class Recovery implements GuardInstaller.Listener {
     progress = "waiting " + WAIT.toSeconds() + " s for every earlier lease to end";
     if (store instanceof RestorableStore database) {
       // A copy with the same admission lacks the fence, so no later leader takes it for this one.
-      leaderTerm.commit(new Command.RaiseMark(database.gate().mark()));
+      leaderTerm.commit(new Command.RaiseLevel(database.gate().level()));
     }
     CompletableFuture<Void> noted = CompletableFuture.allOf(noteLoad(), noteFronting());
     leaderTerm.after(WAIT, () -> noted.thenRun(() -> done.complete(null)));

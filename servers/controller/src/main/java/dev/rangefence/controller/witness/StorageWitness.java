@@ -290,7 +290,7 @@ public final class StorageWitness {
 
   /**
    * A former database can have tokens above those of its restored successor, and so cause a halt. A
-   * look turns to the host that has the mark. Restored controllers must not: theirs may be on a
+   * look turns to the host that has the level. Restored controllers must not: theirs may be on a
    * former database alone.
    */
   private CompletableFuture<?> leaveFormerDatabase() {
@@ -298,7 +298,7 @@ public final class StorageWitness {
     if (store instanceof RestorableStore database
         && (halt == Halt.STATE_OLD || halt == Halt.VOTER_AWAY)
         && listener.hasSeenThemWork()) {
-      database.gate().follow(new Ruling.Open(state.database().id(), state.database().mark()));
+      database.gate().follow(new Ruling.Open(state.database().id(), state.database().level()));
       return database.look();
     }
     return completedFuture(null);
@@ -504,7 +504,7 @@ public final class StorageWitness {
 
   private CompletableFuture<Void> rebuild(Token highest) {
     Token fence = leapFrom(highest);
-    databaseCheck.hear(state.database().mark());
+    databaseCheck.hear(state.database().level());
     boolean begun = state.hasBegun();
     boolean closedWithoutBanners = !begun && highest.value() >= CLOSED_TOKENS;
     Recovery running = new Recovery(leaderTerm, store, fence, closedWithoutBanners, databaseCheck);

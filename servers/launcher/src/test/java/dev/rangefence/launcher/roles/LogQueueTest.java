@@ -59,7 +59,7 @@ class LogQueueTest {
   }
 
   @Test
-  void norADenial() {
+  void aFloodOfOtherLinesPushesOutNoDenial() {
     LogQueue queue = new LogQueue(new PrintStream(pipe, true, UTF_8));
     queue.write(new byte[LogQueue.MAX_BYTES], 0, LogQueue.MAX_BYTES);
     queue.lines().println("lost");

@@ -47,7 +47,7 @@ final class ReclaimerTest {
   @ExpectedToFail(
       value = "no step of the compaction fits in a quarter of the reserve",
       withExceptions = AssertionError.class)
-  void alsoIfFlushesHaveTakenMostOfTheReserve() throws RocksDBException {
+  void deletesFreeRoomThoughFlushesHaveTakenMostOfTheReserve() throws RocksDBException {
     deletesFreeRoom(1, 2, RESERVE_BYTES / 4);
   }
 

@@ -25,7 +25,7 @@ class UnreplicatedTest {
   @ExpectedToFail(
       value = "each first miss is forgotten before the second comes",
       withExceptions = AssertionError.class)
-  void alsoIfManyKeysAreReadInTurn() {
+  void aKeyIsKeptAtItsSecondMissThoughManyKeysAreReadInTurn() {
     keptInOnePassOver(20_000);
     assertThat(keptInOnePassOver(20_000)).isEqualTo(20_000);
   }

@@ -25,12 +25,12 @@ final class KeySetRacesTest {
   }
 
   @Test
-  void norIfTheSetCoversItsWholeSlice() {
+  void aListedKeyIsNeverRuledOutByASetThatCoversItsWholeSlice() {
     growAndComplete(SLICE);
   }
 
   @Test
-  void norByTheSetOfALaterTenureInWhichItHasBeenDeleted() {
+  void aKeyIsNeverRuledOutByTheSetOfALaterTenureInWhichItHasBeenDeleted() {
     Races.explore(() -> {
       KeySets sets = Races.shared(new KeySets());
       KeySet earlier = new KeySet(SLICE, new Serving(1, 1, () -> 1, 0));
@@ -48,7 +48,7 @@ final class KeySetRacesTest {
   }
 
   @Test
-  void norByTheSetOfAnEarlierTenureWhileItsOwnIsReplaced() {
+  void aKeyIsNeverRuledOutByAnEarlierTenuresSetWhileItsOwnIsReplaced() {
     Races.explore(() -> {
       Tenure current = new Serving(2, 1, () -> 1, 0);
       KeySets sets = Races.shared(new KeySets());

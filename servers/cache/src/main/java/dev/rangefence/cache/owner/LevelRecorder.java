@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting.Instance;
@@ -15,21 +15,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * Holds answers back until the controllers have committed a mark that covers them (H8). Only their
+ * Holds answers back until the controllers have committed a level that covers them (H8). Only their
  * word lets an answer go. The timers here decide how soon a call fails, never that it succeeds.
  *
  * <p>A commit that they cannot record makes its keys unreadable until they can. So once they are
  * silent, the gate takes no further commit. {@link #whenRecorded} and {@link #isAnswering} are for
  * any thread, and the rest for the agent's loop.
  */
-final class MarkRecorder implements Gate.Recorder {
+final class LevelRecorder implements Gate.Recorder {
   /** Far above a commit of the controllers. The writes of this span are at risk in an outage. */
   private static final Duration SILENCE = Duration.ofMillis(250);
 
   /** A store's calls end within a few seconds. This outlasts most elections. */
   private static final Duration DEADLINE = Duration.ofSeconds(2);
 
-  private record Wait(CommitMark mark, CompletableFuture<Boolean> recorded) {}
+  private record Wait(CommitLevel level, CompletableFuture<Boolean> recorded) {}
 
   private final Loop loop;
   private final Runnable report;
@@ -38,27 +38,27 @@ final class MarkRecorder implements Gate.Recorder {
   /** Counts are comparable only on one instance: after a rollback, other commits take them. */
   private long instance = Instance.NONE.id();
 
-  private CommitMark recorded = CommitMark.NONE;
+  private CommitLevel recorded = CommitLevel.NONE;
   private volatile boolean silent;
 
   /**
-   * @param report sends the gate's mark to the leader, unless it has been sent
+   * @param report sends the gate's level to the leader, unless it has been sent
    */
-  MarkRecorder(Loop loop, Runnable report) {
+  LevelRecorder(Loop loop, Runnable report) {
     this.loop = loop;
     this.report = report;
   }
 
   @Override
-  public synchronized CompletableFuture<Boolean> whenRecorded(long on, CommitMark mark) {
+  public synchronized CompletableFuture<Boolean> whenRecorded(long on, CommitLevel level) {
     if (!isAdmitted(on)) {
       return completedFuture(false);
-    } else if (recorded.covers(mark)) {
+    } else if (recorded.covers(level)) {
       return completedFuture(true);
     } else if (silent) {
       return completedFuture(false);
-    } else if (waits.isEmpty() || !waits.getLast().mark().equals(mark)) {
-      Wait wait = new Wait(mark, new CompletableFuture<>());
+    } else if (waits.isEmpty() || !waits.getLast().level().equals(level)) {
+      Wait wait = new Wait(level, new CompletableFuture<>());
       waits.add(wait);
       loop.execute(() -> begin(wait));
     }
@@ -77,19 +77,19 @@ final class MarkRecorder implements Gate.Recorder {
       silent = false;
       if (!isAdmitted(next)) {
         instance = next;
-        recorded = CommitMark.NONE;
+        recorded = CommitLevel.NONE;
         ended = take(_ -> true);
       }
     }
     ended.forEach(wait -> wait.recorded().complete(false));
   }
 
-  void onRecorded(CommitMark mark) {
+  void onRecorded(CommitLevel level) {
     List<Wait> ended;
     synchronized (this) {
       silent = false;
-      recorded = recorded.max(mark);
-      ended = take(wait -> recorded.covers(wait.mark()));
+      recorded = recorded.max(level);
+      ended = take(wait -> recorded.covers(wait.level()));
     }
     ended.forEach(wait -> wait.recorded().complete(true));
   }

@@ -2,8 +2,8 @@ package dev.rangefence.cli.data;
 
 import org.jspecify.annotations.Nullable;
 
-/** Tells from the marks of the exports in some input whether they have all their lines. */
-final class ExportMarks {
+/** Tells from the ends of the exports in some input whether they have all their lines. */
+final class ExportEnds {
   private long lines;
   private long promised;
   private int open;

@@ -13,11 +13,11 @@ import java.util.stream.IntStream;
  *     earlier life lacks has been checked or given up by then.
  * @param counts by slot, without trailing zeros
  */
-public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
+public record CommitLevel(long life, @AtMost(SLOTS) List<Long> counts) {
   public static final int SLOTS = 32;
-  public static final CommitMark NONE = new CommitMark(0, List.of());
+  public static final CommitLevel NONE = new CommitLevel(0, List.of());
 
-  /** By how much an admission's count may have risen, in a {@link #forked} mark too. */
+  /** By how much an admission's count may have risen, in a {@link #forked} level too. */
   public static final int RISE_WITHIN_ADMISSION = 3;
 
   /** The slot whose count leaps to a token whenever the controllers admit an instance (H2). */
@@ -26,7 +26,7 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
   /** A leader of release 0.4.1 may raise that count once more after each admission. */
   private static final int WITHDRAWALS = 1;
 
-  public CommitMark {
+  public CommitLevel {
     int used = counts.size();
     while (used > 0 && counts.get(used - 1) == 0) {
       used--;
@@ -34,19 +34,19 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
     counts = List.copyOf(counts.subList(0, used));
   }
 
-  /** The mark of one commit, which is number {@code count} in {@code slot}. */
-  public static CommitMark of(long life, int slot, long count) {
-    return new CommitMark(
+  /** The level of one commit, which is number {@code count} in {@code slot}. */
+  public static CommitLevel of(long life, int slot, long count) {
+    return new CommitLevel(
         life, IntStream.rangeClosed(0, slot).mapToObj(i -> i == slot ? count : 0L).toList());
   }
 
-  /** Whether a database at this mark has every commit of {@code other}. */
-  public boolean covers(CommitMark other) {
+  /** Whether a database at this level has every commit of {@code other}. */
+  public boolean covers(CommitLevel other) {
     return life == other.life ? commitsBehind(other) == 0 : life > other.life;
   }
 
   /** How many of the commits that {@code other} counts are not counted here, at least. */
-  public long commitsBehind(CommitMark other) {
+  public long commitsBehind(CommitLevel other) {
     long behind = 0;
     for (int slot = 0; slot < other.counts.size(); slot++) {
       long most = slot == ADMISSIONS ? 1 : Long.MAX_VALUE;
@@ -55,14 +55,14 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
     return behind;
   }
 
-  /** The lowest mark that covers both. */
-  public CommitMark max(CommitMark other) {
+  /** The lowest level that covers both. */
+  public CommitLevel max(CommitLevel other) {
     if (covers(other)) {
       return this;
     } else if (other.covers(this)) {
       return other;
     }
-    return new CommitMark(
+    return new CommitLevel(
         life,
         IntStream.range(0, Math.max(counts.size(), other.counts.size()))
             .mapToObj(slot -> Math.max(count(slot), other.count(slot)))
@@ -75,12 +75,12 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
   }
 
   /** Whether only the database can say if it has had the last admission of {@code other}. */
-  public boolean isPastAdmissionOf(CommitMark other) {
+  public boolean isPastAdmissionOf(CommitLevel other) {
     return other.lastAdmission() > 0 && lastAdmission() > other.lastAdmission();
   }
 
-  public CommitMark withLastAdmission(long admission) {
-    return new CommitMark(
+  public CommitLevel withLastAdmission(long admission) {
+    return new CommitLevel(
         life,
         IntStream.range(0, SLOTS)
             .mapToObj(slot -> slot == ADMISSIONS ? admission : count(slot))
@@ -88,19 +88,19 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
   }
 
   /** Whether this has a life or an admission that those who issued {@code other} never began. */
-  public boolean isForeignTo(CommitMark other) {
+  public boolean isForeignTo(CommitLevel other) {
     return life == other.life
         ? lastAdmission() > other.lastAdmission() + WITHDRAWALS
         : life > other.life;
   }
 
-  /** A mark for commits of two histories. No database has had its admission (H10). */
-  public CommitMark forked() {
+  /** A level for commits of two histories. No database has had its admission (H10). */
+  public CommitLevel forked() {
     return withLastAdmission(lastAdmission() + WITHDRAWALS + 1);
   }
 
-  /** This mark without the commits since then. */
-  public CommitMark ofLastAdmission() {
+  /** This level without the commits since then. */
+  public CommitLevel ofLastAdmission() {
     return of(life, ADMISSIONS, lastAdmission());
   }
 
