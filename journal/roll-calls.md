@@ -46,9 +46,9 @@ The last row's median fell by 5%, which is inside the runs' spread. Loopback hid
 
 | Finding | Outcome |
 |---|---|
-| 3 of 251 revocations were still undone, all by a grant on an absence's version. We had exempted every version, but a conflict ends none | Only a value's version is exempt |
+| 3 of 251 revocations were still undone, all by a grant on an absence's version. We had exempted every version, but a conflict ends none | Only a value's version is exempt. The same script then saw none of 236 undone |
 | One writer 600 ms away raised the median of 400 near writes a second from 4 to 284 ms | Its idea: only the last write of a commit is ever read, so a proven write carries unproven ones (`Lineup`) |
-| 6,000 queued writes of a dead client held the loop for 0.6 s, as each looked at all behind it | They are refused in one go |
+| 6,000 queued writes of a dead client held the loop for 0.6 s, as each looked at all behind it | They are refused in one go. The worst hit fell from 550–630 ms to 28–152 |
 | A distant put still delays near deletes and conditional writes, which cannot carry it: from 6 ms to 52 at 150 ms away, and to 209 at 600 ms. Beyond 500 ms it is refused while they go on, and 1 of 7 never committed | Open, with a test that is expected to fail. More patience would only move the cost to the revocations |
 
 ## Roll calls spoiled readers' pauses
