@@ -24,7 +24,7 @@ The recovery now also refuses if some group has nothing but later copies of what
 
 A group that lost its latest disks cannot be recovered beside a new group that got all its tablets from it, until one of the two is moved aside.
 
-If a newer node has also brought one of the older groups up to date, the new group has keys of its own. That looks just like one history in which two groups lost their latest disks, so the operator's word still mixes them. `RollbackStoriesTest.norIfAnOlderGroupIsOfTheNewerHistory` shows it, and is expected to fail.
+If a newer node has also brought one of the older groups up to date, the new group has keys of its own. That looks just like one history in which two groups lost their latest disks, so the operator's word still mixes them. `RollbackStoriesTest.noRecoveryMixesHistoriesIfAnOlderGroupIsOfTheNewerOne` shows it, and is expected to fail.
 No rule can pass that test and still recover those two groups: the same disks, byte for byte, come from restoring them from an old copy. Refusing both would leave only giving up all their keys, to save the few that the operator is asked about.
 
 ## Tests

@@ -69,7 +69,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void alsoIfTheyStartFirst() {
+  void newerNodesThatStartFirstStopTheCluster() {
     startTheNewerNodesFirst();
   }
 
@@ -91,7 +91,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void alsoIfAnOldGroupKeptItsLaterLogAndSoLacksTheTabletsThatItGaveAway() {
+  void newerNodesStopTheClusterIfAnOldGroupKeptItsLaterLogAndLacksTheTabletsItGaveAway() {
     grow(15);
     snapshot.remove("group-1");
     goBack();
@@ -115,7 +115,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void alsoAfterARecoveryThatDidNotHearThem() {
+  void controllersThatAloneWentBackGoOnAfterARecoveryThatDidNotHearTheNewGroups() {
     grow(9);
     snapshot.put("placement", 0L);
     storage.storageIsNew = false;
@@ -161,7 +161,7 @@ final class RollbackStoriesTest {
   @ExpectedToFail(
       value = "they look like one history in which two groups have lost their latest disks",
       withExceptions = AssertionError.class)
-  void norIfAnOlderGroupIsOfTheNewerHistory() {
+  void noRecoveryMixesHistoriesIfAnOlderGroupIsOfTheNewerOne() {
     begin(27);
     storage.start("storage-4");
     storage.settle();
@@ -209,7 +209,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void norIfTheSnapshotHasTheirGroupsWithoutTablets() {
+  void newerNodesServeNothingOverwrittenIfTheSnapshotHasTheirGroupsWithoutTablets() {
     startKnownGroupsFirst();
   }
 
@@ -226,7 +226,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void norIfTheOlderGroupsHadRetiredInTheirHistory() {
+  void newerNodesServeNothingOverwrittenIfTheOlderGroupsHadRetiredInTheirHistory() {
     grow(21);
     OLD.forEach(node -> storage.world.await(storage.admin.drain(node)));
     start(List.of());
@@ -253,7 +253,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void norOneWhoseRivalsAreInThePlanAndFallSilent() {
+  void noTimerEndsADisputeWhoseRivalsAreInThePlanAndFallSilent() {
     growPastASnapshotOfTheEmptyGroups(23);
     goBack();
     start(NEW);
@@ -298,7 +298,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void soDoesACacheServerThatUsedTheirGroups() {
+  void aCacheServerThatUsedTheNewerGroupsStartsADispute() {
     grow(10);
     putDisksBack();
 
@@ -356,7 +356,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void suchAGroupStopsTheClusterToo() {
+  void aGroupThatTheOtherHistoryGaveUpStopsTheCluster() {
     stopForEndedGroups();
   }
 
@@ -368,7 +368,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void andSoDoesOneThatRetiredWithoutTheWrites() {
+  void aGroupThatRetiredWithoutTheWritesStopsTheCluster() {
     retireWithoutTheWrites(false);
 
     start(List.of("storage-6"));
@@ -378,7 +378,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void alsoIfItReturnsBeforeRecoveredControllersHaveHeardTheEndsAgain() {
+  void anEndedGroupStopsTheClusterBeforeRecoveredControllersHaveHeardTheEndsAgain() {
     retireWithoutTheWrites(false);
     loseTheControllers();
     storage.former.onStorage = true;
@@ -393,7 +393,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void alsoIfItReturnsWhileEveryNodeThatHasTheEndIsDown() {
+  void anEndedGroupStopsTheClusterWhileEveryNodeThatHasTheEndIsDown() {
     retireWithoutTheWrites(false);
     Stream.of(SimStorage.CONTROLLERS, OLD, NEW).flatMap(List::stream).forEach(storage::crash);
     start(SimStorage.CONTROLLERS);
@@ -410,7 +410,7 @@ final class RollbackStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void alsoIfAFormerReleaseRetiredIt(boolean recoveredSince) {
+  void aGroupThatAFormerReleaseRetiredStopsTheCluster(boolean recoveredSince) {
     returnToAGroupWithoutAnEnd(recoveredSince);
   }
 
@@ -435,7 +435,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void alsoIfThatClusterHadBeenRecoveredBefore() {
+  void aGroupWithoutAnEndStopsAClusterThatHadBeenRecoveredBefore() {
     begin(24);
     loseTheControllers();
     retireLaterGroupsWithoutTheWrites(true);
@@ -447,7 +447,7 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  void alsoIfTheControllersHadCommittedNothingSinceTheSnapshot() {
+  void aGroupWithoutAnEndStopsTheClusterIfNothingWasCommittedSinceTheSnapshot() {
     controllersIdle = true;
 
     returnToAGroupWithoutAnEnd(false);
