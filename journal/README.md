@@ -289,6 +289,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Messages are records, and their codec is derived](records-as-messages.md) | Shipped |
 | [What the transport assumes of Netty](checking-netty.md) | Shipped |
 | [Packages for the client's parts](client-packages.md) | Shipped |
+| [What became of the bugs of 0.4.1](what-became-of-the-bugs-of-0.4.1.md) | Record |
 | [What ships, and what only tests](what-ships-and-what-only-tests.md) | Shipped |
 | [The cache's rooms, and one meaning for each word](rooms-and-words.md) | Shipped |
 
