@@ -99,7 +99,7 @@ final class ReadCodecsTest {
   }
 
   @Property
-  void soDoesEveryKindOfAnswerAndItsAgeNeverGrows(
+  void everyKindOfAnswerArrivesAsItWasSentAndItsAgeNeverGrows(
       @ForAll @IntRange(max = Limits.MAX_KEYS_PER_READ - 1) int index,
       @ForAll boolean leased,
       @ForAll @LongRange long ageNanos,
