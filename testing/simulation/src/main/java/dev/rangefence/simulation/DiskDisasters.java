@@ -111,6 +111,11 @@ public final class DiskDisasters {
     return failureOf(seed, DiskDisasters::startWithoutDisks);
   }
 
+  /** For such nodes, on which somebody creates a cluster while the clients run (I3). */
+  public static @Nullable String failureWithAMistakenCreation(long seed) {
+    return failureOf(seed, DiskDisasters::createByMistake);
+  }
+
   private static @Nullable String failureOf(long seed, Consumer<DiskDisasters> story) {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
       DiskDisasters run = new DiskDisasters(new SimWorld(seed), disk.getPath("/raft"));
@@ -269,6 +274,18 @@ public final class DiskDisasters {
     nodes.forEach(cluster::start);
     cluster.controllers.forEach(this::setClock);
     awaitService();
+  }
+
+  private void createByMistake() {
+    awaitService();
+    stopStorage();
+    cluster.controllers.forEach(cluster::kill);
+    cluster.replaceDisks();
+    cluster.storage.forEach(cluster::start);
+    cluster.controllers.forEach(cluster::start);
+    cluster.controllers.forEach(this::setClock);
+    cluster.create();
+    run(20_000);
   }
 
   private List<Long> logEnds() {
