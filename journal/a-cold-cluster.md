@@ -97,3 +97,14 @@ Each row is six runs of `verify churn --short --for 2s --seed 1`, on eight cores
 
 Only the last row gains. Putting the optimizing compiler off or behind does not, so the cost seems to be the profiling code that runs until it is done, and not its own CPU.
 A JVM cannot begin without profiles and take them up later, and a server without the optimizing compiler would be slower for its whole life. **So nothing shipped, and the margin is as thin as it was.**
+
+## A read that timed out, for 0.5.0
+
+In a whole test run at 5b27c59a, one of `churn`'s first reads timed out after 5,018 ms. The run before had 3,584 ms. We suspected the changes to writes, and compared 994db12e, from before them, in turns on eight cores of an idle machine.
+
+| `verify churn --short --for 2s --seed 1` | Longest read, ms |
+|---|---|
+| 994db12e | 1,656; 1,556; 1,512; 1,514; 1,692 |
+| 5b27c59a | 1,463; 1,092; 1,643; 1,270; 1,759 |
+
+So those changes do not slow a cold start. A scenario that runs alone has three times the slack that it needs, and loses it beside three others, though each owns its cores. We have not found what they share.

@@ -46,6 +46,8 @@ No mechanism got the 30 minutes of runs that we meant to give it before the last
 
 The first whole test run also showed that roll calls made the queue after a stall last in 8 of 24 seeds. It is now 2 of 64, as without them.
 
+Ten more minutes on 5b27c59a found nothing: no revocation of 3,901 was undone under faults, 62 exports under kills were each of one instant, and 35 runs of the scripts for fronting, listings and promotions held.
+
 ## Wrong guesses
 
 We expected this work to leave less code than it found. The deletions in the gateway and in PostgreSQL's history were outweighed by exports, confirmed withdrawals, roll calls and fresh logins.
