@@ -204,6 +204,8 @@ class BenchIT {
     assertThat(bench("app-server --values /no/such/folder").exits(2).err())
         .contains("not a folder");
     assertThat(bench("scoreboard catalogue").exits(2).err()).contains("is not one of");
+    assertThat(bench("catalog --server-threads 3").exits(2).err()).contains("a multiple of");
+    assertThat(bench("catalog --hot-writes 6").exits(2).err()).contains("for the workload one-key");
     assertThat(bench("catalog --no-load").exits(2).err()).contains("--connect");
   }
 }

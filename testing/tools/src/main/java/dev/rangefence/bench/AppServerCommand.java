@@ -229,6 +229,9 @@ final class AppServerCommand implements Callable<Integer> {
     require(
         systemOptions.settings.keySet().stream().noneMatch(name -> name.startsWith("cache.")),
         "app-server's cache servers share a process, and take no --set");
+    require(
+        !systemOptions.small && systemOptions.serverThreads == 1,
+        "app-server does not take --small-servers or --server-threads");
     systemOptions.validate(Interface.PLAIN);
     contenders().forEach(BenchCommand::requireInstalled);
   }

@@ -18,6 +18,7 @@ import dev.rangefence.bench.report.RunResult;
 import dev.rangefence.bench.storage.StorageBenchCommand;
 import dev.rangefence.bench.workload.TrafficSpec;
 import dev.rangefence.bench.workload.Workload;
+import dev.rangefence.client.Copies;
 import dev.rangefence.cluster.ConnectOptions;
 import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
@@ -56,6 +57,9 @@ import picocli.CommandLine.Spec;
     })
 public final class BenchCommand implements Callable<Integer> {
   private static final int RUNS_WITH_PEERS = 3;
+
+  /** More queries a second than one server answers. */
+  private static final double FLOOD_RATE = 10_000_000;
 
   @Parameters(
       arity = "0..1",
@@ -106,7 +110,7 @@ public final class BenchCommand implements Callable<Integer> {
               + " threads of its own), blocking (getAll on a pool of threads), serial (on one"
               + " thread for each client), batched (one getAll for all queries that are due, as the"
               + " peers are read), virtual (getAll on a virtual thread for each query), gateway or"
-              + " linked. Default: client, or plain for flash and revoke.")
+              + " linked. Default: client, or plain for flash, revoke and uneven.")
   @Nullable Interface givenInterface;
 
   @Mixin Output output;
@@ -259,11 +263,19 @@ public final class BenchCommand implements Callable<Integer> {
   /** Refuses all that is wrong with the options now, rather than minutes into the benchmark. */
   private TrafficSpec validate() {
     require(!workload.isEmpty(), "Missing required parameter: 'WORKLOAD'");
+    if (Workload.ONE_SERVER.equals(workload)) {
+      floodOneServer();
+    }
     require(runs == null || runs >= 1, "--runs must be at least 1");
     require(!contenders().isEmpty(), "--without leaves no system to measure");
     require(
         !remote.isGiven() || against.isEmpty(),
         "--against starts peers on this machine: name one that runs elsewhere with --connect-to");
+    require(!remote.isGiven() || !systemOptions.small, "--small-servers excludes --connect");
+    require(
+        !systemOptions.small
+            || (reachedBy() != Interface.LINKED && !contenders().contains(Contender.POSTGRES)),
+        "--small-servers excludes --interface linked and postgres");
     require(remote.isGiven() || connectTo == Contender.RANGEFENCE, "--connect-to needs --connect");
     require(
         systemOptions.cacheShare == null
@@ -291,6 +303,17 @@ public final class BenchCommand implements Callable<Integer> {
     return trafficOptions.resolve(workload, runOptions.share());
   }
 
+  /** Every read reaches the server, unless {@code --copies} is given. */
+  private void floodOneServer() {
+    systemOptions.serverThreads = systemOptions.serverCores;
+    systemOptions.movesPerMinute = 0;
+    runOptions.flood = true;
+    runOptions.rate = requireNonNullElse(runOptions.rate, FLOOD_RATE);
+    if (!command.commandLine().getParseResult().hasMatchedOption("--copies")) {
+      trafficOptions.copies = Copies.NONE;
+    }
+  }
+
   static void requireInstalled(Contender peer) {
     require(
         peer.installed.getAsBoolean(),
@@ -309,7 +332,7 @@ public final class BenchCommand implements Callable<Integer> {
             workload,
             number((double) data.bytes()),
             data.clients(),
-            cores(data),
+            cores(data) + (systemOptions.small ? "; small servers" : ""),
             runOptions.duration.toSeconds(),
             rounds == 1 ? "one run" : "median (lowest to highest) of " + rounds + " runs",
             against.isEmpty() ? "" : systemOptions.describeTls());

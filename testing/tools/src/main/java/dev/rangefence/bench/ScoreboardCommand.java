@@ -79,8 +79,8 @@ final class ScoreboardCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "WORKLOAD",
       arity = "0..*",
-      description = "Default: " + Workload.NAMES + ".")
-  List<String> workloads = List.of(Workload.NAMES.split(", ", -1));
+      description = "Default: " + Workload.USUAL_NAMES + ".")
+  List<String> workloads = List.of(Workload.USUAL_NAMES.split(", ", -1));
 
   @Option(
       names = "--interface",

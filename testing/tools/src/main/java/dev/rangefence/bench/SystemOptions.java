@@ -8,6 +8,7 @@ import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.OwnCluster;
 import dev.rangefence.bench.deploy.Peers;
+import dev.rangefence.bench.deploy.SmallServers;
 import dev.rangefence.client.Copies;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.core.link.Role;
@@ -38,9 +39,24 @@ final class SystemOptions {
       names = "--server-cores",
       paramLabel = "N",
       description =
-          "Cores for each system's servers, with a cache server on each. Default:"
+          "Cores for each system's servers, with a serving thread on each. Default:"
               + " ${DEFAULT-VALUE}.")
   int serverCores = 2;
+
+  @Option(
+      names = "--server-threads",
+      paramLabel = "N",
+      description =
+          "Serving threads in each cache server, and in each memcached-alike. Default:"
+              + " ${DEFAULT-VALUE}.")
+  int serverThreads = 1;
+
+  @Option(
+      names = "--small-servers",
+      description =
+          "Make every system's servers as slow as small virtual machines: 57 us for each transfer,"
+              + " and 5 ns for each byte sent. It needs cc.")
+  boolean small;
 
   @Option(
       names = "--client-cores",
@@ -64,7 +80,8 @@ final class SystemOptions {
       names = "--ranges",
       paramLabel = "N",
       description =
-          "Default: 1024, or 64000 for flash, revoke and app-server. The scoreboard has 1024.")
+          "Default: 1024, or 64000 for flash, revoke, uneven and app-server. The scoreboard has"
+              + " 1024.")
   @Nullable Integer ranges;
 
   @Option(
@@ -132,11 +149,14 @@ final class SystemOptions {
     require(
         clientProcesses == null || clientProcesses == 1 || (clientProcesses > 1 && !linked),
         "--client-processes must be at least 1, and with --interface linked just 1");
+    require(
+        serverThreads >= 1 && serverCores % serverThreads == 0,
+        "--server-cores must be a multiple of --server-threads");
     require(linkedServers >= 2, "--linked-servers must be at least 2");
     require(ranges == null || ranges >= 1, "--ranges must be at least 1");
     require(movesPerMinute >= 0, "--moves-per-minute cannot be negative");
     require(
-        movesPerMinute == 0 || serverCores >= 2,
+        movesPerMinute == 0 || servers() >= 2,
         "moves need two cache servers: raise --server-cores, or give --moves-per-minute 0");
     require(cacheShare == null || cacheShare > 0, "--cache-share must be above 0");
     require(
@@ -144,6 +164,10 @@ final class SystemOptions {
         "--tls is measured through the Java client only");
     settings.keySet().forEach(name -> role(name, '.'));
     jvmOptions.forEach(option -> role(option, '='));
+  }
+
+  private int servers() {
+    return serverCores / serverThreads;
   }
 
   /** In one process, a pause of its collector would stop hundreds of clients at once. */
@@ -189,18 +213,23 @@ final class SystemOptions {
       throws IOException {
     Peers.Tls peersTls = openSsl.forPeers(tls);
     long valkeyBytes = cacheShare == null ? 0 : memoryBytes(data, serverCores);
-    int memcacheds = contender.isAlike() ? serverCores : 1;
+    int memcacheds = contender.isAlike() ? servers() : 1;
+    List<String> launcher = small ? SmallServers.build() : List.of();
     long memcachedBytes =
         cacheShare == null
             ? memcacheds * (512L << 20) + 2 * footprintBytes(data)
             : memoryBytes(data, 1);
     return switch (contender) {
       case RANGEFENCE ->
-          new OwnCluster(clusterSpec(data, copies, reachedBy), cores, movesPerMinute, logFolder);
+          new OwnCluster(
+              clusterSpec(data, copies, reachedBy).withCommandPrefix(Role.CACHE, launcher),
+              cores,
+              movesPerMinute,
+              logFolder);
       case VALKEY, VALKEY_TRACKING, VALKEY_ALIKE, VALKEY_LETTUCE, VALKEY_LETTUCE_TRACKING ->
-          Peers.valkey(cores, contender.library, valkeyBytes, peersTls);
+          Peers.valkey(cores, contender.library, valkeyBytes, peersTls, launcher);
       case MEMCACHED, MEMCACHED_ALIKE ->
-          Peers.memcached(cores, memcacheds, memcachedBytes, peersTls);
+          Peers.memcached(cores, memcacheds, memcachedBytes, peersTls, launcher);
       case POSTGRES -> Peers.postgres(cores, footprintBytes(data), data.clients());
     };
   }
@@ -221,13 +250,13 @@ final class SystemOptions {
         Math.min(data.copyBytes() * data.clients(), GatewaySettings.DEFAULT_COPY_MEMORY_BYTES);
     ClusterSpec spec =
         ClusterSpec.defaults()
-            .withCount(Role.CACHE, reachedBy == Interface.LINKED ? 0 : serverCores)
+            .withCount(Role.CACHE, reachedBy == Interface.LINKED ? 0 : servers())
             .withCount(Role.GATEWAY, reachedBy == Interface.GATEWAY ? 1 : 0)
             .withSetting(Role.GATEWAY, "copies", copies.name().toLowerCase(Locale.ROOT))
             .withSetting(Role.GATEWAY, "copy-memory", gatewayCopyBytes)
             .withPlainWrites("*")
-            .withSetting(Role.CACHE, "memory", memoryBytes(data, serverCores))
-            .withSetting(Role.CACHE, "threads", 1)
+            .withSetting(Role.CACHE, "memory", memoryBytes(data, servers()))
+            .withSetting(Role.CACHE, "threads", serverThreads)
             .withSetting(Role.CONTROLLER, "ranges", requireNonNullElse(ranges, data.ranges()));
     // As in a server that has run for a while. A small cache fills its memory by itself.
     spec = cacheShare == null ? spec.withJvmOptions(Role.CACHE, "-XX:+AlwaysPreTouch") : spec;

@@ -20,6 +20,7 @@ final class TrafficOptions {
   private static final int MAX_OBJECTS = 500_000_000;
   private static final int MAX_MEAN_BYTES = 500_000;
   private static final int MAX_CLIENTS = 2_000;
+  private static final int MAX_OTHER_KEYS = 100;
 
   @Option(
       names = "--objects",
@@ -58,6 +59,30 @@ final class TrafficOptions {
   @Nullable Double writesPerSecond;
 
   @Option(
+      names = "--hot-writes",
+      paramLabel = "N",
+      description = "In one-key: the key's writes a second. Default: 400.")
+  @Nullable Double hotWrites;
+
+  @Option(
+      names = "--hot-share",
+      paramLabel = "SHARE",
+      description = "In one-key: the share of queries that read it. Default: 0.95.")
+  @Nullable Double hotShare;
+
+  @Option(
+      names = "--hot-with",
+      paramLabel = "N",
+      description = "In one-key: the other keys in each query. Default: 0.")
+  @Nullable Integer hotWith;
+
+  @Option(
+      names = "--hot-seconds",
+      paramLabel = "N",
+      description = "In one-key: the time until another key takes its place. Default: 5.")
+  @Nullable Integer hotSeconds;
+
+  @Option(
       names = "--clients",
       paramLabel = "N",
       description = "Clients, each with its own connections. Default: the workload's.")
@@ -81,6 +106,10 @@ final class TrafficOptions {
   TrafficSpec resolve(String name, Share share) {
     require(copyShare >= 0, "--copy-share cannot be negative");
     require(values == null || meanBytes == null, "--values sets the sizes, so omit --value-bytes");
+    require(
+        Stream.of(hotWrites, hotShare, hotWith, hotSeconds).allMatch(Objects::isNull)
+            || "one-key".equals(name),
+        "--hot-writes, --hot-share, --hot-with and --hot-seconds are for the workload one-key");
     TrafficSpec spec =
         Workload.named(name)
             .map(usual ->
@@ -105,7 +134,8 @@ final class TrafficOptions {
             requireNonNullElse(meanBytes, usual.meanBytes()),
             requireNonNullElse(zipfExponent, usual.zipfExponent()),
             requireNonNullElse(writeShare, usual.writeShare()),
-            requireNonNullElse(writesPerSecond, usual.writesPerSecond()));
+            requireNonNullElse(writesPerSecond, usual.writesPerSecond()),
+            rush(usual.rush()));
     require(
         scaled.objects() >= 1 && scaled.objects() <= MAX_OBJECTS,
         "--objects must be 1 to " + MAX_OBJECTS);
@@ -118,6 +148,22 @@ final class TrafficOptions {
         "--write-share must be at least 0 and below 1");
     require(scaled.writesPerSecond() >= 0, "--writes-per-second cannot be negative");
     return scaled;
+  }
+
+  private Workload.Rush rush(Workload.Rush usual) {
+    var rush =
+        new Workload.Rush(
+            requireNonNullElse(hotShare, usual.queryShare()),
+            requireNonNullElse(hotWrites, usual.writesPerSecond()),
+            requireNonNullElse(hotWith, usual.otherKeys()),
+            requireNonNullElse(hotSeconds, usual.seconds()));
+    require(rush.queryShare() >= 0 && rush.queryShare() <= 1, "--hot-share must be 0 to 1");
+    require(rush.writesPerSecond() >= 0, "--hot-writes cannot be negative");
+    require(
+        rush.otherKeys() >= 0 && rush.otherKeys() <= MAX_OTHER_KEYS,
+        "--hot-with must be 0 to " + MAX_OTHER_KEYS);
+    require(rush.seconds() >= 2, "--hot-seconds must be at least 2");
+    return rush;
   }
 
   private TrafficSpec trace(String name, Share share) {

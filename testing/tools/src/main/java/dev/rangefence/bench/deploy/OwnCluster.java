@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A Rangefence cluster on this machine, started for one run, whose processes can be measured. */
@@ -48,7 +49,12 @@ public final class OwnCluster implements Deployment {
     cluster =
         LocalCluster.temporary(
             spec.withCommandPrefix(Role.GATEWAY, Cores.pinTo(cores.clientsAndServers()))
-                .withCommandPrefix(Role.CACHE, Cores.pinTo(cores.servers()))
+                .withCommandPrefix(
+                    Role.CACHE,
+                    Stream.concat(
+                            Cores.pinTo(cores.servers()).stream(),
+                            spec.of(Role.CACHE).commandPrefix().stream())
+                        .toList())
                 .withCommandPrefix(Role.STORAGE, Cores.pinTo(cores.others()))
                 .withCommandPrefix(Role.CONTROLLER, Cores.pinTo(cores.others())));
     TlsFolder credentials = spec.tls() ? cluster.keyring().ofUser(Keyring.ADMIN) : null;

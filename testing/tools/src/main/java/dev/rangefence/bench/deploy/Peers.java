@@ -34,8 +34,10 @@ public final class Peers {
    * A process for each core, with no I/O threads, which are slower, and nothing saved.
    *
    * @param memoryBytes the limit of each, or 0 for none
+   * @param launcher the words to put before its command
    */
-  public static Deployment valkey(Cores cores, Library library, long memoryBytes, Tls tls)
+  public static Deployment valkey(
+      Cores cores, Library library, long memoryBytes, Tls tls, List<String> launcher)
       throws IOException {
     return start(
         library,
@@ -65,6 +67,7 @@ public final class Peers {
                   memoryBytes == 0 ? "noeviction" : "allkeys-lfu",
                   "--tracking-table-max-keys",
                   0);
+          command.addAll(0, launcher);
           TlsFolder keys = peer.certificates();
           if (keys != null) {
             command.addAll(List.of("--port", "0", "--tls-auth-clients", "no"));
@@ -76,7 +79,8 @@ public final class Peers {
   }
 
   /** A thread for each core. The threads and the memory are divided among {@code processes}. */
-  public static Deployment memcached(Cores cores, int processes, long memoryBytes, Tls tls)
+  public static Deployment memcached(
+      Cores cores, int processes, long memoryBytes, Tls tls, List<String> launcher)
       throws IOException {
     return start(
         Library.MEMCACHED,
@@ -93,7 +97,11 @@ public final class Peers {
                   "--memory-limit=" + Math.max(64, (memoryBytes / processes) >> 20),
                   "--max-item-size=17m",
                   "--conn-limit=4096",
-                  "--user=nobody");
+                  "--user=nobody",
+                  // That thread took 11 to 45% of its CPU, to keep an order that eviction can do
+                  // without.
+                  "--extended=no_lru_maintainer");
+          command.addAll(0, launcher);
           TlsFolder keys = peer.certificates();
           if (keys != null) {
             command.add("--enable-ssl");

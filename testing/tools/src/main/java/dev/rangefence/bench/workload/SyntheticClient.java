@@ -52,7 +52,7 @@ final class SyntheticClient implements Iterator<Operation> {
       SyntheticTraffic traffic,
       Workload workload,
       Share share,
-      int clients,
+      double clientsShare,
       double queriesPerSecond,
       int fromSecond,
       Queue<Integer> deleted) {
@@ -78,7 +78,7 @@ final class SyntheticClient implements Iterator<Operation> {
         workload.writesPerSecond() > 0
             ? workload.writesPerSecond()
             : upToQueries
-                * ((1 + maxKeysPerQuery) / 2.0)
+                * ((workload.minKeysPerQuery() + maxKeysPerQuery) / 2.0)
                 * workload.writeShare()
                 / (1 - workload.writeShare());
     // Every generator draws the whole cluster's writes, and keeps those to its own keys.
@@ -86,7 +86,7 @@ final class SyntheticClient implements Iterator<Operation> {
     upToHotWrites = upToWrites + (workload.hotKey() ? HOT_WRITES_PER_SECOND : 0);
     upToSurgeWrites =
         upToHotWrites + (surge == null ? 0 : surge.writesPerSecond(writes * share.generators()));
-    meanGapNanos = 1e9 * clients / upToSurgeWrites;
+    meanGapNanos = 1e9 / clientsShare / upToSurgeWrites;
   }
 
   @Override
@@ -127,7 +127,7 @@ final class SyntheticClient implements Iterator<Operation> {
   }
 
   private Read query(long gapNanos, long wallMillis) {
-    int[] keys = new int[random.nextInt(1, maxKeysPerQuery + 1)];
+    int[] keys = new int[random.nextInt(workload.minKeysPerQuery(), maxKeysPerQuery + 1)];
     boolean sweeps = crowd && random.nextDouble() < CROWD_SWEEP_SHARE;
     for (int i = 0; i < keys.length; i++) {
       keys[i] =

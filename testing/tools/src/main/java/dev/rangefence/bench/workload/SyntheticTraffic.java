@@ -46,6 +46,8 @@ public final class SyntheticTraffic implements Traffic {
         switch (workload.shape()) {
           case FLASH -> new Flash(new Draws(seed));
           case REVOKE -> new Revoke(new Draws(seed));
+          case ONE_KEY -> new OneKey(workload.rush(), workload.meanBytes());
+          case UNEVEN -> new Giants(new Draws(seed));
           case RANKED, CROWD, TABLES, APP_SERVER, REST_OF_FLEET -> null;
         };
     writableKeys = workload.objects() + 1 + (surge == null ? 0 : surge.keys());
@@ -111,7 +113,13 @@ public final class SyntheticTraffic implements Traffic {
   public Iterator<Operation> operations(
       int client, double queriesPerSecond, double queriesSoFar, int fromSecond) {
     return new SyntheticClient(
-        this, workload, share, clients, queriesPerSecond, fromSecond, deletedByClient.get(client));
+        this,
+        workload,
+        share,
+        workload.shareOf(client, clients),
+        queriesPerSecond,
+        fromSecond,
+        deletedByClient.get(client));
   }
 
   @Nullable Surge surge() {

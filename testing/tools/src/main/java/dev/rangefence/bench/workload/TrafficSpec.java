@@ -28,7 +28,8 @@ public record TrafficSpec(
     return switch (workload.shape()) {
       case TABLES -> new TableTraffic(workload, seed, clients, share);
       case APP_SERVER, REST_OF_FLEET -> new FleetTraffic(workload, seed);
-      case RANKED, CROWD, FLASH, REVOKE -> new SyntheticTraffic(workload, seed, clients, share);
+      case RANKED, CROWD, FLASH, REVOKE, ONE_KEY, UNEVEN ->
+          new SyntheticTraffic(workload, seed, clients, share);
     };
   }
 

@@ -1,6 +1,7 @@
 package dev.rangefence.bench.workload;
 
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The shape of a synthetic workload.
@@ -15,6 +16,7 @@ import java.util.Optional;
  * @param deleteBurst how many keys one burst deletes at once
  * @param hotKey whether one more key takes 400 writes and up to 40,000 reads a second
  * @param clients how many clients the workload has by default
+ * @param rush the crowd of {@link Shape#ONE_KEY}, which other shapes ignore
  */
 public record Workload(
     Shape shape,
@@ -29,7 +31,19 @@ public record Workload(
     double deleteShare,
     int deleteBurst,
     boolean hotKey,
-    int clients) {
+    int clients,
+    Rush rush) {
+
+  /**
+   * A crowd on one key.
+   *
+   * @param queryShare the share of queries that read it
+   * @param otherKeys how many more keys each query has
+   * @param seconds how long it is until another key takes its place
+   */
+  public record Rush(double queryShare, double writesPerSecond, int otherKeys, int seconds) {
+    public static final Rush USUAL = new Rush(0.95, 400, 0, 5);
+  }
 
   /** The ways in which queries are put together. */
   public enum Shape {
@@ -43,14 +57,22 @@ public record Workload(
     FLASH,
     /** As {@link #RANKED}, with the permission objects of {@link Revoke}. */
     REVOKE,
+    /** A fixed number of keys, of which the first is mostly that of {@link OneKey}. */
+    ONE_KEY,
+    /** As {@link #RANKED}, with {@link Giants}. The nth client is an nth as busy as the first. */
+    UNEVEN,
     /** The busy client of {@link FleetTraffic}. */
     APP_SERVER,
     /** The writes that it meets from the rest of its fleet. */
     REST_OF_FLEET
   }
 
-  public static final String NAMES =
+  /** Those that the scoreboard runs by default. */
+  public static final String USUAL_NAMES =
       "catalog, contended, permissions, hot-key, crowd, tables, flash, revoke";
+
+  public static final String ONE_SERVER = "one-server";
+  public static final String NAMES = USUAL_NAMES + ", one-key, uneven, " + ONE_SERVER;
 
   /** The built-in workload of this name, if there is one. */
   public static Optional<Workload> named(String name) {
@@ -73,16 +95,56 @@ public record Workload(
                   0.002,
                   200,
                   false,
-                  16);
+                  16,
+                  Rush.USUAL);
           case "crowd" ->
               new Workload(
-                  Shape.CROWD, 100_000, 8_000, 0, 0.6, 0.1, 0.01, 0, false, 0.05, 1, false, 600);
+                  Shape.CROWD,
+                  100_000,
+                  8_000,
+                  0,
+                  0.6,
+                  0.1,
+                  0.01,
+                  0,
+                  false,
+                  0.05,
+                  1,
+                  false,
+                  600,
+                  Rush.USUAL);
           case "tables" ->
               new Workload(
-                  Shape.TABLES, 200_000, 8_000, 1.0, 0.99, 0, 0.01, 0, true, 0, 1, false, 16);
+                  Shape.TABLES,
+                  200_000,
+                  8_000,
+                  1.0,
+                  0.99,
+                  0,
+                  0.01,
+                  0,
+                  true,
+                  0,
+                  1,
+                  false,
+                  16,
+                  Rush.USUAL);
           case "flash" ->
               new Workload(
-                  Shape.FLASH, 50_000, 20_000, 1.0, 0.99, 0.1, 0.01, 0, false, 0.05, 1, false, 320);
+                  Shape.FLASH,
+                  50_000,
+                  20_000,
+                  1.0,
+                  0.99,
+                  0.1,
+                  0.01,
+                  0,
+                  false,
+                  0.05,
+                  1,
+                  false,
+                  320,
+                  Rush.USUAL);
           case "revoke" ->
               new Workload(
                   Shape.REVOKE,
@@ -97,19 +159,38 @@ public record Workload(
                   0.05,
                   1,
                   false,
-                  320);
+                  320,
+                  Rush.USUAL);
+          case "one-key" -> ranked(Shape.ONE_KEY, 3_000, 6_000, 0, 600);
+          case "uneven" -> ranked(Shape.UNEVEN, 30_000, 20_000, 0.01, 150);
+          case ONE_SERVER -> ranked(Shape.RANKED, 200_000, 20_000, 0.0005, 120);
           default -> null;
         });
   }
 
   /** One part of {@link FleetTraffic}, with the objects of the workload catalog. */
   public static Workload ofFleet(Shape part, int objects) {
-    return new Workload(part, objects, 20_000, 1.0, 0.99, 0.1, 0.01, 0, false, 0, 1, false, 1);
+    return new Workload(
+        part, objects, 20_000, 1.0, 0.99, 0.1, 0.01, 0, false, 0, 1, false, 1, Rush.USUAL);
   }
 
-  /** A query has from one to this many keys. */
+  int minKeysPerQuery() {
+    return shape == Shape.ONE_KEY ? maxKeysPerQuery() : 1;
+  }
+
   public int maxKeysPerQuery() {
-    return shape == Shape.CROWD ? 3 : 15;
+    return switch (shape) {
+      case CROWD -> 3;
+      case ONE_KEY -> 1 + rush.otherKeys();
+      default -> 15;
+    };
+  }
+
+  /** The part of all operations that this client makes, of so many. */
+  double shareOf(int client, int clients) {
+    return shape == Shape.UNEVEN
+        ? 1.0 / (client + 1) / IntStream.rangeClosed(1, clients).mapToDouble(n -> 1.0 / n).sum()
+        : 1.0 / clients;
   }
 
   private static Workload catalog(boolean writesFollowReads, boolean hotKey, int clients) {
@@ -126,16 +207,44 @@ public record Workload(
         0.05,
         1,
         hotKey,
-        clients);
+        clients,
+        Rush.USUAL);
+  }
+
+  private static Workload ranked(
+      Shape shape, int objects, int meanBytes, double writeShare, int clients) {
+    return new Workload(
+        shape,
+        objects,
+        meanBytes,
+        1.0,
+        0.99,
+        0.1,
+        writeShare,
+        0,
+        false,
+        0.05,
+        1,
+        false,
+        clients,
+        Rush.USUAL);
   }
 
   /** Whether it is meant for a cluster that is cut into as many ranges as a large fleet has. */
   public boolean hasFleetsRanges() {
-    return shape == Shape.FLASH || shape == Shape.REVOKE || shape == Shape.APP_SERVER;
+    return shape == Shape.FLASH
+        || shape == Shape.REVOKE
+        || shape == Shape.UNEVEN
+        || shape == Shape.APP_SERVER;
   }
 
   public Workload scaled(
-      int objects, int meanBytes, double zipfExponent, double writeShare, double writesPerSecond) {
+      int objects,
+      int meanBytes,
+      double zipfExponent,
+      double writeShare,
+      double writesPerSecond,
+      Rush rush) {
     return new Workload(
         shape,
         objects,
@@ -149,6 +258,7 @@ public record Workload(
         deleteShare,
         deleteBurst,
         hotKey,
-        clients);
+        clients,
+        rush);
   }
 }

@@ -60,7 +60,10 @@ class GeneratorTest {
   }
 
   private Generator loadedGenerator() throws Exception {
-    Workload workload = Workload.named("contended").orElseThrow().scaled(100, 100, 0.99, 0.1, 0);
+    Workload workload =
+        Workload.named("contended")
+            .orElseThrow()
+            .scaled(100, 100, 0.99, 0.1, 0, Workload.Rush.USUAL);
     var generator =
         new Generator(
             MapSession::new,

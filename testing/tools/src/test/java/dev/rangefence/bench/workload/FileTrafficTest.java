@@ -39,7 +39,8 @@ class FileTrafficTest {
   }
 
   private static Traffic trafficOf(Path values) {
-    Workload workload = Workload.named("catalog").orElseThrow().scaled(10, 20_000, 0.99, 0, 0);
+    Workload workload =
+        Workload.named("catalog").orElseThrow().scaled(10, 20_000, 0.99, 0, 0, Workload.Rush.USUAL);
     return new TrafficSpec(workload, null, values, 1, Share.ALL, 1).build();
   }
 }

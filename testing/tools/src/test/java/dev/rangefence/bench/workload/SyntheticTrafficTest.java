@@ -90,6 +90,44 @@ class SyntheticTrafficTest {
   }
 
   @Test
+  void eachCrowdedKeyIsQuietForASecondAndThenRewrittenUntilTheNextComes() {
+    SyntheticTraffic traffic = traffic("one-key", Share.ALL);
+    List<Operation> operations = sample(traffic, 16_000);
+    double second = 0;
+    long crowded = 0;
+    for (Operation operation : operations) {
+      second += operation.gapNanos() / 1e9;
+      int key = traffic.surgeKey((int) (second / 5));
+      if (operation instanceof Change change) {
+        assertThat(change.key()).isEqualTo(key);
+        assertThat(second % 5).isGreaterThan(0.999);
+      } else if (operation instanceof Read read && Arrays.equals(read.keys(), new int[] {key})) {
+        crowded++;
+      }
+    }
+
+    assertThat(crowded / second).isCloseTo(0.95 * 16_000, withinPercentage(2));
+    assertThat(only(Change.class, operations).size() / second).isCloseTo(312, withinPercentage(10));
+  }
+
+  @Test
+  void unevenClientsAddUpToTheLoadAndSeldomReadAGiantValue() {
+    Workload uneven = Workload.named("uneven").orElseThrow();
+    var traffic = new SyntheticTraffic(uneven, 7, 150, Share.ALL);
+    List<Operation> ofTheBusiest = sample(traffic, 1000);
+    List<Read> reads = only(Read.class, ofTheBusiest);
+
+    assertThat(IntStream.range(0, 150).mapToDouble(client -> uneven.shareOf(client, 150)).sum())
+        .isCloseTo(1, withinPercentage(0.001));
+    assertThat(reads.size() / seconds(ofTheBusiest)).isCloseTo(179, withinPercentage(2));
+    assertThat(reads)
+        .filteredOn(
+            read -> read.keys()[0] > traffic.hotKey() && read.keys()[0] < traffic.writableKeys())
+        .hasSizeBetween(400, 700)
+        .allMatch(read -> traffic.loadedBytes(read.keys()[0]) >= 1_000_000);
+  }
+
+  @Test
   void aGeneratorWritesOnlyItsOwnKeysAndDeletesNoPermanentOne() {
     var share = new Share(1, 3);
     Traffic traffic = traffic("permissions", share);
