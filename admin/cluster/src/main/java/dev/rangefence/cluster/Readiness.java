@@ -122,12 +122,16 @@ final class Readiness {
     }
   }
 
-  /** After a crash, the former processes keep their ranges until their leases run out. */
+  /**
+   * After a crash, the former processes keep their ranges until their leases run out. An owner that
+   * is warming up would stop at the first request, and meet the application's load cold (M3).
+   */
   private boolean rangesAreSettled() {
     ClusterStatus status = cluster.admin().withTimeout(ATTEMPT).status().join();
     int served =
         status.servers().stream()
             .filter(server -> server.state() != ClusterStatus.State.SILENT)
+            .filter(server -> server.state() != ClusterStatus.State.WARMING)
             .mapToInt(ClusterStatus.Server::ranges)
             .sum();
     int moving = System.nanoTime() - startNanos > FOR_MOVES.toNanos() ? status.movingRanges() : 0;

@@ -240,6 +240,11 @@ public final class Cache {
     private @Nullable CompletableFuture<Void> reserved;
 
     @Override
+    public boolean hasBeenAsked() {
+      return count(Count.READS) + count(Count.WRITES) > 0;
+    }
+
+    @Override
     public long shedCount() {
       return count(Count.SHED) + shards.loopOverloads();
     }

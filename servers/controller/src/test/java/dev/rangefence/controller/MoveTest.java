@@ -250,6 +250,23 @@ class MoveTest extends Story {
   }
 
   @Test
+  void aServerWithRangesGoesOnWarmingUntilAClientAsksItSomething() {
+    cluster.warmUp = new CompletableFuture<>();
+    Owner late = cluster.startOwner("late");
+    late.asked = false;
+    cluster.runFor(seconds(1));
+    List.of(a, b, c).forEach(owner -> owner.process.crash());
+    cluster.runUntil(() -> late.writes(POSITION), seconds(10));
+    cluster.runFor(seconds(2));
+    assertThat(cluster.warmUp).isNotDone();
+
+    late.asked = true;
+    cluster.runFor(seconds(1));
+    assertThat(cluster.warmUp).isDone();
+    assertThat(cluster.statusOf(late).state()).isEqualTo(ClusterStatus.State.UP);
+  }
+
+  @Test
   void aDrainedServerTakesNothingUntilItIsUndrained() {
     cluster.await(cluster.admin.drain(a.name()));
     cluster.runFor(seconds(5));

@@ -22,6 +22,7 @@ final class Owner implements DataPath {
   boolean finishesRecalls = true;
   boolean fronts;
   long shed;
+  boolean asked = true;
   CompletableFuture<Void> writesSettle = CompletableFuture.completedFuture(null);
 
   Owner(
@@ -64,6 +65,11 @@ final class Owner implements DataPath {
   public void reserveFronted(Runnable done) {
     fronts = true;
     done.run();
+  }
+
+  @Override
+  public boolean hasBeenAsked() {
+    return asked;
   }
 
   @Override

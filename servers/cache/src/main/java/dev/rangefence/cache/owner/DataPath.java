@@ -56,6 +56,11 @@ public interface DataPath {
   /** The lease has lapsed, or has become valid. Word of a lapse may come late: ask the lease. */
   void leaseChanged(boolean valid);
 
+  /** Whether any client has yet asked for a read or a write. */
+  default boolean hasBeenAsked() {
+    return true;
+  }
+
   /** Counts the keys and writes refused for overload, and the times that a loop was far behind. */
   default long shedCount() {
     return 0;

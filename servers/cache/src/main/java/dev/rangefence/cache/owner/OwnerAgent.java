@@ -136,9 +136,10 @@ public final class OwnerAgent implements Ownership {
     keeper.logQuietly();
   }
 
-  private void endWarmUp() {
+  private void onRanges() {
     if (warmth != null) {
-      warmth.end();
+      warmth.onRanges();
+      warmth.endIfNeeded(dataPath());
     }
   }
 
@@ -329,7 +330,9 @@ public final class OwnerAgent implements Ownership {
 
   private void stop() {
     keeper.close();
-    endWarmUp();
+    if (warmth != null) {
+      warmth.end();
+    }
     sweeper.cancel();
     holdings.endLease();
     storageWatch.close();
@@ -346,7 +349,7 @@ public final class OwnerAgent implements Ownership {
       fallbacks.retain(position -> Objects.equals(maps.map().ownerAt(position), keeper.self()));
       dataPath().mapChanged();
       if (warmth != null) {
-        warmth.onMap(maps.map());
+        warmth.begin();
       }
     }
   }
@@ -364,6 +367,9 @@ public final class OwnerAgent implements Ownership {
     @Override
     public Renew renewal() {
       RangeMap map = maps.map();
+      if (warmth != null) {
+        warmth.endIfNeeded(dataPath());
+      }
       return new Renew(
           map.epoch(),
           warmth != null && warmth.isWarming(),
@@ -399,7 +405,7 @@ public final class OwnerAgent implements Ownership {
         case Welcome welcome -> {
           lastChange = welcome.number();
           if (!welcome.grants().isEmpty()) {
-            endWarmUp();
+            onRanges();
           }
           storageWatch.proveReachable(keeper::renewNow);
           holdings.reset(welcome.grants(), keeper.lease());
@@ -407,7 +413,7 @@ public final class OwnerAgent implements Ownership {
         }
         case Assigned assigned -> {
           Invariant.check(assigned.number() == ++lastChange, "changes apply in order (L5)");
-          endWarmUp();
+          onRanges();
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
         }
         case LeaseMessage.Closed(boolean closed) -> {

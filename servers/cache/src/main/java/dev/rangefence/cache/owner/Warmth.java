@@ -1,18 +1,18 @@
 package dev.rangefence.cache.owner;
 
-import dev.rangefence.protocol.map.RangeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether this server is still warming up (M3). It does so only if it joins a cluster that has
- * owners, and stops once it is given a range all the same, since it is then needed. One loop only.
+ * Whether this server is still warming up (M3). It stops early once it has ranges and clients,
+ * since it is then needed. One loop only.
  */
 final class Warmth {
   private final Supplier<CompletableFuture<Void>> warmUp;
   private final CompletableFuture<Void> warm = new CompletableFuture<>();
   private @Nullable CompletableFuture<Void> running;
+  private boolean hasRanges;
 
   /**
    * @param warmUp starts the work, whose future completes on the loop, and ends it if completed
@@ -29,15 +29,20 @@ final class Warmth {
     warm.thenRun(task);
   }
 
-  void onMap(RangeMap map) {
-    if (!isWarming() || running != null) {
-      return;
-    }
-    if (map.ownerAt(0) == null) {
-      end();
-    } else {
+  void begin() {
+    if (isWarming() && running == null) {
       running = warmUp.get();
       running.thenRun(this::end);
+    }
+  }
+
+  void onRanges() {
+    hasRanges = true;
+  }
+
+  void endIfNeeded(DataPath dataPath) {
+    if (isWarming() && hasRanges && dataPath.hasBeenAsked()) {
+      end();
     }
   }
 
