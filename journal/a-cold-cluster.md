@@ -1,6 +1,6 @@
 # A cold cluster, and the JDK's ahead-of-time cache
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+The ahead-of-time cache is **not shipped**. The first sections describe the tree of 03daedd8, which was never released. [The last](#warming-the-first-servers-up) says what did ship.
 
 Evidence: one run of each variant, and repeated runs of `owner-crash`.
 
@@ -108,3 +108,29 @@ In a whole test run at 5b27c59a, one of `churn`'s first reads timed out after 5,
 | 5b27c59a | 1,463; 1,092; 1,643; 1,270; 1,759 |
 
 So those changes do not slow a cold start. A scenario that runs alone has three times the slack that it needs, and loses it beside three others, though each owns its cores. We have not found what they share.
+
+## Warming the first servers up
+
+The failed run's record shows no stall. The whole cluster was short of CPU from the first request: the median read took 1,044 ms in the first half second, and still 72 ms after nine seconds.
+The read that timed out was a snapshot of up to six steps on a key that kept changing, so it needed about ten such round trips.
+
+In a profile of those five seconds, the cache servers had 30% of the CPU, storage 28%, the load and its clients 25%, and the controllers 10%. No method stood out.
+In a cache server, 23% was the interpreter, 23% the quick compiler's code, and 22% the compilers. Each JVM pays that once, and we had arranged for it to pay under load: a cluster's first servers skipped their rehearsal.
+
+Each row is nine runs of `verify churn --short --for 2s --seed 1`, four at a time in a random order, on an idle machine of 32 cores. The lab's switches are not shipped.
+
+| | Longest read, median and range, ms | The load starts after, s |
+|---|---|---|
+| As it was | 3,050; 2,254 to 3,337 | 14.3 |
+| **The first servers rehearse too** | **2,250**; 1,710 to 3,225 | 16.1 |
+| The load's clients warm up, as by default | 1,906; 1,338 to 3,227 | 16.8 |
+| Both | 1,396; 927 to 2,399 | 19.3 |
+| The quick compiler's code takes no profiles | 1,807; 1,297 to 2,458 | 13.3 |
+| Nine compiler threads, all started at once | 2,916; 2,330 to 4,365 | 15.9 |
+| Method handles are not customized | 2,831; 2,584 to 3,661 | 14.9 |
+| The serial collector in place of ZGC | 2,675; 2,166 to 2,973 | 15.3 |
+
+The second row shipped. A server no longer stops rehearsing because it has ranges, but once it also has a client. So a cluster that restarts under load loses nothing, and a new one is warm before anybody uses it. A local cluster is ready about 2 s later.
+
+The fault tests' clients stay cold, since warming them would ease the tests. Code without profiles would change what the optimizing compiler makes for a server's whole life, and we have not timed that.
+Storage nodes still meet their first load cold, so the margin is better, and not wide.

@@ -30,7 +30,7 @@ links to storage.
 | After | 3.6; 3.0 | 24; 18 |
 
 A join still shows. The rehearsal does not reach the client of storage or listings, and a third of all ranges then move
-within a second. The first servers of a cluster do not rehearse at all.
+within a second. The first servers of a cluster [rehearse too](a-cold-cluster.md#warming-the-first-servers-up), since 0.5.0.
 
 ## A first spell of writes
 
