@@ -180,6 +180,26 @@ class SnapshotStoriesTest {
   }
 
   @Test
+  void aStepThatWasAnsweredBeforeASuspensionIsConfirmedThoughTheStepBesideItNoticedFirst() {
+    world.wires().hold("reader", FAR);
+    CompletableFuture<List<Versioned>> read =
+        reader.snapshotAsync(view ->
+            view.getAllAsync(List.of(SECRET, Key.of("{group}cold")))
+                .thenCombine(
+                    view.getAllAsync(List.of(ADA)),
+                    (first, second) -> List.of(second.getFirst(), first.getFirst())));
+    world.runFor(ofMillis(2));
+    cluster.process("reader").suspend();
+    put(ADA, "removed");
+    put(SECRET, "shared");
+    world.runFor(ofSeconds(1));
+    world.wires().heal();
+    cluster.process("reader").resume();
+
+    assertThat(texts(soon(read))).containsExactly("removed", "shared");
+  }
+
+  @Test
   void aMoveBetweenTwoAnswersHidesNoWrite() {
     world.wires().hold("reader", FAR);
     CompletableFuture<List<Versioned>> read = reader.getAllAsync(BOTH);

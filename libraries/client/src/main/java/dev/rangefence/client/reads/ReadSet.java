@@ -132,6 +132,11 @@ public final class ReadSet {
    * Each keeps its own span, so they still have to be proven with the others.
    */
   public void adopt(ReadSet beside) {
+    // This set may have noticed a suspension that came after the other had ended.
+    if (wallLeadMillis(beside.clockCheckNanos, beside.clockCheckMillis) < 0) {
+      clockCheckNanos = beside.clockCheckNanos;
+      clockCheckMillis = beside.clockCheckMillis;
+    }
     for (int slot = 0; slot < beside.size; slot++) {
       Timed timed = beside.timed(slot);
       long later = beside.startNanos - startNanos;
@@ -413,12 +418,16 @@ public final class ReadSet {
    * if the wall clock has got ahead of it, the times so far prove nothing.
    */
   void checkClocks(long nowNanos, long nowMillis) {
-    long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - clockCheckNanos);
-    if (nowMillis - clockCheckMillis > monotonicMillis + WALL_SLACK_MILLIS) {
+    if (wallLeadMillis(nowNanos, nowMillis) > WALL_SLACK_MILLIS) {
       forgetTimes(nowNanos - startNanos);
       clockCheckNanos = nowNanos;
       clockCheckMillis = nowMillis;
     }
+  }
+
+  /** How far the wall clock gains on the monotonic one, from the last check to these readings. */
+  private long wallLeadMillis(long nanos, long millis) {
+    return millis - clockCheckMillis - TimeUnit.NANOSECONDS.toMillis(nanos - clockCheckNanos);
   }
 
   /** Keeps only what needs no clock: that every answer had become true by now. */
