@@ -23,8 +23,9 @@ final class Visit {
   private final AtomicInteger queuedElsewhere = new AtomicInteger();
   private volatile @Nullable Thread visitor;
 
-  // The visitor's own. The queue never grows, so a full heap cannot lose a task.
+  // The visitor's own. The queues never grow, so a full heap cannot lose a task.
   private final Queue<Runnable> tasks = new ArrayDeque<>(MAX_TASKS);
+  private final Queue<Runnable> flushes = new ArrayDeque<>(MAX_SENDS);
   private int tasksLeft;
   private int sends;
 
@@ -64,8 +65,13 @@ final class Visit {
     }
   }
 
+  /** Links are flushed after the tasks, so that the frames for each share a packet. */
+  private @Nullable Runnable nextTask() {
+    return tasks.isEmpty() ? flushes.poll() : tasks.poll();
+  }
+
   private void runTasks() {
-    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+    for (Runnable task = nextTask(); task != null; task = nextTask()) {
       try {
         task.run();
       } catch (Throwable thrown) {
@@ -79,8 +85,8 @@ final class Visit {
     return isCallers() && tasksLeft-- > 0 && tasks.add(task);
   }
 
-  /** Says whether the calling thread is to send a link's batch now. */
-  boolean takeSend() {
-    return isCallers() && ++sends <= MAX_SENDS;
+  /** Says whether the calling thread will run a link's flush before its visit ends. */
+  boolean takeFlush(Runnable flush) {
+    return isCallers() && (flushes.contains(flush) || (++sends <= MAX_SENDS && flushes.add(flush)));
   }
 }

@@ -39,7 +39,8 @@ final class Wire implements Socket.Listener {
   private final Owner owner;
   private final Outbox outbox;
   private final Jobs.Job reading = new Jobs.Job(this::read);
-  private final Jobs.Job flushing = new Jobs.Job(this::flush);
+  private final Runnable flush = this::flush;
+  private final Jobs.Job flushing = new Jobs.Job(flush);
   private final Runnable deliver = this::deliver;
   private final Runnable tellOver = this::tellOver;
   private final Runnable tellBacklog;
@@ -94,9 +95,7 @@ final class Wire implements Socket.Listener {
 
   /** Has the batch leave behind the loop's current work. Inside the loop. */
   void flushSoon() {
-    if (crew.visit().takeSend()) {
-      flush();
-    } else if (!delivering) {
+    if (!crew.visit().takeFlush(flush) && !delivering) {
       crew.add(flushing);
     }
   }

@@ -68,6 +68,19 @@ class VisitTest {
   }
 
   @Test
+  void anyNumberOfMessagesOnAFewLinksLeaveWithoutTheLoopsThread() throws InterruptedException {
+    List<Link<Echo>> links = open(3);
+    holdTheLoopsThread();
+
+    visit(() -> {
+      links.forEach(link -> link.send(NOTE));
+      loop.execute(() -> links.forEach(link -> link.send(NOTE)));
+    });
+
+    assertThat(arrived.tryAcquire(6, PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
   void theRestLeaveThoughNoReplyWakesTheLoop() throws InterruptedException {
     List<Link<Echo>> links = open(5);
 
