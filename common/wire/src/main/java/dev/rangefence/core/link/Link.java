@@ -26,6 +26,14 @@ public interface Link<M> {
    */
   void send(long call, M message);
 
+  /**
+   * The same for a large message whose codec offers its values to {@code splices}. The link may
+   * then send it at once without copying them. Their memory must not change during this call.
+   */
+  default void send(long call, M message, Splices splices) {
+    send(call, message);
+  }
+
   /** Sends a message that belongs to no call. */
   default void send(M message) {
     send(0, message);

@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The channel has left its loop, so Netty does nothing with it unasked. Closing it is still the
  * only way to close the socket, and tells the listener first.
  */
-final class NativeSocket implements Socket {
+final class NativeSocket implements Socket.Gathering {
   private final Channel channel;
   private final io.netty.channel.unix.Socket socket;
   private final LowWater lowWater;
@@ -57,6 +58,11 @@ final class NativeSocket implements Socket {
       count = socket.sendAddress(Sockets.address(from), from.readerIndex(), from.writerIndex());
       from.skipBytes(count);
     }
+  }
+
+  @Override
+  public long write(ByteBuffer[] direct) throws IOException {
+    return socket.writev(direct, 0, direct.length, Integer.MAX_VALUE);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.link.Splices;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,19 @@ final class Outbox {
   }
 
   /** Adds a frame to the batch, and returns the batch's size. */
-  synchronized <M> int append(long call, Codec<M> codec, M message, int maxFrameBytes) {
+  <M> int append(long call, Codec<M> codec, M message, int maxFrameBytes) {
+    return append(call, codec, message, maxFrameBytes, null);
+  }
+
+  /** The same for a frame that may have gaps, so that the batch must leave with the splices. */
+  synchronized <M> int append(
+      long call, Codec<M> codec, M message, int maxFrameBytes, @Nullable Splices splices) {
     ByteBuf open = batch;
     if (open == null) {
       open = buffers.takeBatch();
       batch = open;
     }
-    FrameWriter.append(open, call, codec, message, maxFrameBytes);
+    FrameWriter.append(open, call, codec, message, maxFrameBytes, splices);
     return open.readableBytes();
   }
 

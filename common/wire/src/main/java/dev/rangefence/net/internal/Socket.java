@@ -2,6 +2,7 @@ package dev.rangefence.net.internal;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** A connected socket that never blocks. Its {@link Wire} makes one call at a time. */
 interface Socket {
@@ -16,6 +17,12 @@ interface Socket {
 
     /** The socket is closed as soon as this returns, and its number may then be another's. */
     void onClosing();
+  }
+
+  /** A socket that can take bytes from many places in one system call. */
+  interface Gathering extends Socket {
+    /** Returns how many it took, and moves no position. It promises no event about new room. */
+    long write(ByteBuffer[] direct) throws IOException;
   }
 
   /** Begins to report events. */

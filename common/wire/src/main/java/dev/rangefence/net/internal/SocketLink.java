@@ -11,6 +11,7 @@ import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.link.Splices;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import io.netty.buffer.ByteBuf;
@@ -171,6 +172,15 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
 
   @Override
   public void send(long call, M message) {
+    append(call, message, null);
+  }
+
+  @Override
+  public void send(long call, M message, Splices splices) {
+    append(call, message, peer != null && wire.takesSplices() ? splices : null);
+  }
+
+  private void append(long call, M message, @Nullable Splices splices) {
     if (!loop.inLoop()) {
       throw new IllegalStateException("a link was used off its loop");
     }
@@ -178,11 +188,31 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       return;
     }
     try {
-      onBatched(wire.outbox().append(call, protocol.codec(), message, protocol.maxFrameBytes()));
+      if (splices != null) {
+        splices.open();
+      }
+      onBatched(
+          wire.outbox().append(call, protocol.codec(), message, protocol.maxFrameBytes(), splices),
+          splices);
     } catch (OutOfMemoryError e) {
       // The error may end only the link that is being read, and this one would go on with a gap.
       ending.tear();
       throw e;
+    } finally {
+      if (splices != null) {
+        splices.close();
+      }
+    }
+  }
+
+  private void onBatched(int bytes, @Nullable Splices splices) {
+    if (splices == null || splices.bytes() == 0) {
+      onBatched(bytes);
+      return;
+    }
+    wire.flush(splices); // Before anything else, since even a goodbye would take the batch along.
+    if (wire.unsentBytes() > MAX_BACKLOG_BYTES) {
+      end(UNREAD);
     }
   }
 

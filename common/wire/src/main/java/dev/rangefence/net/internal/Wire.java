@@ -1,5 +1,6 @@
 package dev.rangefence.net.internal;
 
+import dev.rangefence.core.link.Splices;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -102,8 +103,21 @@ final class Wire implements Socket.Listener {
 
   /** Hands the socket what it takes at once, and keeps the rest. It never throws. */
   void flush() {
+    flush(null);
+  }
+
+  /**
+   * Whether a batch may have gaps until the caller flushes it. A spare thread could take it sooner,
+   * and a cipher gains nothing by them (journal/large-values-without-a-copy.md).
+   */
+  synchronized boolean takesSplices() {
+    return socket instanceof Socket.Gathering && cipher == null && !crew.hasSpares();
+  }
+
+  /** The same for a batch with gaps, if there are splices. It keeps none of their memory. */
+  void flush(@Nullable Splices splices) {
     try {
-      if ((!outbox.isEmpty() || unsentBytes > 0) && send()) {
+      if ((!outbox.isEmpty() || unsentBytes > 0) && send(splices)) {
         crew.runInside(tellBacklog);
       }
     } catch (Throwable thrown) {
@@ -112,7 +126,7 @@ final class Wire implements Socket.Listener {
   }
 
   /** Says whether the backlog has changed. */
-  private synchronized boolean send() throws IOException {
+  private synchronized boolean send(@Nullable Splices splices) throws IOException {
     if (socket == null || mute) {
       return false;
     }
@@ -122,7 +136,11 @@ final class Wire implements Socket.Listener {
     ByteBuf full = outbox.take();
     if (full != null) {
       try {
-        sendBatch(full, socket);
+        if (splices == null) {
+          sendBatch(full, socket);
+        } else {
+          unsent.send(full, splices, (Socket.Gathering) socket);
+        }
       } finally {
         buffers.giveBack(full);
       }

@@ -13,6 +13,7 @@ import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
+import dev.rangefence.core.link.Splices;
 import dev.rangefence.protocol.AnswerBatch;
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.Arena;
@@ -169,8 +170,13 @@ public final class Entry implements Payload.OffHeap {
   }
 
   /** Appends an entry's version, header and value, as an {@link AnswerBatch} has them. */
-  public static void writeAnswer(long answerAddress, ByteBuf out) {
-    write(answerAddress, VALUE + Compression.storedLength(header(answerAddress)), out);
+  public static void writeAnswer(long answerAddress, ByteBuf out, Splices splices) {
+    int length = VALUE + Compression.storedLength(header(answerAddress));
+    if (splices.takes(length)) {
+      splices.add(MEMORY.asSlice(answerAddress, length).asByteBuffer(), out);
+    } else {
+      write(answerAddress, length, out);
+    }
   }
 
   /** The value where it lies, read-only. */

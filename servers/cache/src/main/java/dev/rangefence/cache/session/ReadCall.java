@@ -12,6 +12,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Splices;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
@@ -43,6 +44,10 @@ import org.jspecify.annotations.Nullable;
 final class ReadCall {
   private static final int FRAME_BYTES = 768 << 10;
   private static final int SCARCE_FRAME_BYTES = 32 << 10;
+
+  /** A frame of several packets gains little by waiting for others, so it may leave uncopied. */
+  private static final int SPLICED_FRAME_BYTES = 128 << 10;
+
   private static final int OVERHEAD_BYTES_PER_KEY = 64;
   private static final int SAMPLE_ONE_IN = 64;
 
@@ -53,11 +58,16 @@ final class ReadCall {
   private static final long RECEIPT_NANOS = 1_000_000;
 
   /** What a frame is made in. Each thread has one, so a hit makes no garbage. */
-  private record Scratch(AskTable keys, AnswerBatch answers, WantedSpacing spacing) {}
+  private record Scratch(
+      AskTable keys, AnswerBatch answers, WantedSpacing spacing, Splices splices) {
+    static Scratch create() {
+      Splices splices = new Splices();
+      AnswerBatch answers = new AnswerBatch((at, out) -> Entry.writeAnswer(at, out, splices));
+      return new Scratch(new AskTable(), answers, new WantedSpacing(), splices);
+    }
+  }
 
-  private static final ThreadLocal<Scratch> SCRATCH =
-      ThreadLocal.withInitial(() ->
-          new Scratch(new AskTable(), new AnswerBatch(Entry::writeAnswer), new WantedSpacing()));
+  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::create);
 
   private final ClientSession session;
   private final Shared shared;
@@ -227,12 +237,18 @@ final class ReadCall {
       } else if (answers.size() > 0) {
         shared.counters().add(Count.HITS, answers.size());
         long spacingNanos = SCRATCH.get().spacing().nanos(shared.clock(), instantNanos);
-        send(
-            answers,
-            true,
-            leaseNanosLeft,
-            Trace.withSpacing(promptTrace(), spacingNanos),
-            grants.warrantyNanos(answers, keys, leaseNanosLeft));
+        Reply frame =
+            reply(
+                answers,
+                true,
+                leaseNanosLeft,
+                Trace.withSpacing(promptTrace(), spacingNanos),
+                grants.warrantyNanos(answers, keys, leaseNanosLeft));
+        if (bytes < SPLICED_FRAME_BYTES) {
+          link.send(call, frame);
+        } else {
+          link.send(call, frame, SCRATCH.get().splices());
+        }
       }
     }
     if (!misses.isEmpty()) {
@@ -298,11 +314,11 @@ final class ReadCall {
 
   /** For answers that are no frame of hits. */
   private void send(AnswerBatch answers, long leaseNanosLeft, long trace) {
-    send(answers, false, leaseNanosLeft, trace, 0);
+    link.send(call, reply(answers, false, leaseNanosLeft, trace, 0));
   }
 
   /** A grant counts only together with the lease time in its frame, which may be none. */
-  private void send(
+  private Reply reply(
       AnswerBatch answers,
       boolean simultaneous,
       long leaseNanosLeft,
@@ -311,16 +327,14 @@ final class ReadCall {
     noteReply();
     shared.counters().add(Count.UNCHANGED, unchanged);
     unchanged = 0;
-    link.send(
-        call,
-        new Reply.Answers(
-            session.mapEpoch(),
-            session.extendLeases(leaseNanosLeft),
-            simultaneous,
-            trace,
-            answers,
-            session.holder().recallsSent(),
-            warrantyNanos));
+    return new Reply.Answers(
+        session.mapEpoch(),
+        session.extendLeases(leaseNanosLeft),
+        simultaneous,
+        trace,
+        answers,
+        session.holder().recallsSent(),
+        warrantyNanos);
   }
 
   /** For what is answered at once. Clients size their windows by the loop's delay. */
