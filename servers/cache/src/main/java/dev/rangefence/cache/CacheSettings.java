@@ -43,10 +43,18 @@ public record CacheSettings(
     this(memoryBytes, loops, handoverBytes, maxHeapBytes, false);
   }
 
-  /** 1 GiB, a thread for each core up to eight, and no limit on a hand-over but the memory. */
+  /** 1 GiB, the {@link #loopsFor} this machine, and no limit on a hand-over but the memory. */
   public static CacheSettings defaults() {
     return new CacheSettings(
-        1L << 30, Math.min(8, Runtime.getRuntime().availableProcessors()), Entries.MAX_BYTES);
+        1L << 30, loopsFor(Runtime.getRuntime().availableProcessors()), Entries.MAX_BYTES);
+  }
+
+  /**
+   * A thread for each core up to eight, and then for every second core up to 16. The others are for
+   * the network's interrupts and the collector. See journal/how-many-serving-threads.md.
+   */
+  static int loopsFor(int cores) {
+    return Math.min(cores, Math.clamp(cores / 2, 8, 16));
   }
 
   public CacheSettings withMemoryBytes(long bytes) {
