@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The server turns away each miss that has no permit. It answers 2,000 others a second, and sheds
@@ -243,6 +244,26 @@ class AdmissionTest {
     offer(0, ofSeconds(1));
     assertThat(answerWaits).hasSizeGreaterThan(CAPACITY * 95 / 100);
     assertThat(refusalWaits).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "callers that ask again as soon as they are refused pass for a lasting surplus",
+      withExceptions = AssertionError.class)
+  void callersWhoQueueForASecondAreNotRefusedForLongAfterAStall() {
+    closedLoop = true;
+    for (int caller = 0; caller < CAPACITY; caller++) {
+      loop.execute(this::read);
+    }
+    offer(0, ofSeconds(3));
+    assertThat(refusalWaits).isEmpty();
+    busyUntilNanos += ofSeconds(4).toNanos();
+    offer(0, ofSeconds(10));
+    assertThat(refusalWaits).isNotEmpty();
+
+    offer(0, ofSeconds(3));
+    assertThat(answerWaits).hasSizeGreaterThan(3 * CAPACITY * 95 / 100);
+    assertThat(refusalWaits.size()).isZero();
   }
 
   @Test
