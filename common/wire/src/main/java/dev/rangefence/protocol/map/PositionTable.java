@@ -3,6 +3,7 @@ package dev.rangefence.protocol.map;
 import dev.rangefence.core.Interval;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class PositionTable<V> {
   private static final int BUCKETS = 1024;
   private static final int SHIFT = Long.SIZE - Integer.numberOfTrailingZeros(BUCKETS);
+
+  private static final Shared<Bucket> SHARED = new Shared<>();
 
   /** Most buckets have no boundary, and their value stands in their place: a lookup is one load. */
   private final @Nullable Object[] buckets;
@@ -101,6 +104,7 @@ public final class PositionTable<V> {
   /** Makes one new table. Not to be used after {@link #finish}. */
   public static final class Editor<V> {
     private final @Nullable Object[] buckets;
+    private final BitSet changed = new BitSet(BUCKETS);
 
     private Editor(@Nullable Object[] buckets) {
       this.buckets = buckets;
@@ -110,11 +114,22 @@ public final class PositionTable<V> {
       for (int b = bucketOf(interval.first()); b <= bucketOf(interval.last()); b++) {
         Interval bounds = new Interval(startOf(b), startOf(b + 1) - 1);
         buckets[b] = Bucket.unpack(buckets[b]).with(bounds, interval, value).pack();
+        changed.set(b);
       }
     }
 
     public PositionTable<V> finish() {
       return new PositionTable<>(buckets);
+    }
+
+    /** Takes the changed buckets from other tables of the process, where those have equal ones. */
+    PositionTable<V> finishShared() {
+      for (int b = changed.nextSetBit(0); b >= 0; b = changed.nextSetBit(b + 1)) {
+        if (buckets[b] instanceof Bucket bucket) {
+          buckets[b] = SHARED.of(bucket);
+        }
+      }
+      return finish();
     }
   }
 
@@ -147,6 +162,18 @@ public final class PositionTable<V> {
       return packed instanceof Bucket bucket
           ? bucket
           : new Bucket(NO_CUTS, new @Nullable Object[] {packed});
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Bucket that
+          && Arrays.equals(cuts, that.cuts)
+          && Arrays.equals(values, that.values);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Arrays.hashCode(cuts) + Arrays.hashCode(values);
     }
 
     @Nullable Object pack() {

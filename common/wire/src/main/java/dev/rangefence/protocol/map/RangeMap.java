@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It is for routing only, and may be out of date: an owner proves its right by its lease. A
  * position changes hands here only once the former owner is fenced (L7). Range boundaries and
  * tokens are left out, so splits, merges and fresh tokens cost clients nothing.
+ *
+ * <p>The maps of one process share all parts that are equal. Otherwise each client would keep its
+ * own copy of every change, and the collector would move each of those until it had grown old.
  */
 public final class RangeMap {
   /** Cuts the positions into 1,024 slices, each with one deputy. */
@@ -94,7 +97,8 @@ public final class RangeMap {
     for (MapUpdate.Span span : update.spans()) {
       editor.put(span.interval(), known.find(span.owner()));
     }
-    return new RangeMap(update.toEpoch(), known.change(List.of(), update.left()), editor.finish());
+    return new RangeMap(
+        update.toEpoch(), known.change(List.of(), update.left()), editor.finishShared());
   }
 
   /** Throws unless the servers are in order, and every owner is one of them. */
@@ -122,6 +126,8 @@ public final class RangeMap {
 
   /** The servers, in the order of their ids. Shared by all maps between two changes to it. */
   private static final class Roster {
+    private static final Shared<CacheServer> SHARED = new Shared<>();
+
     final List<CacheServer> servers;
     private final long[] ids;
 
@@ -140,7 +146,7 @@ public final class RangeMap {
         return this;
       }
       TreeMap<Long, CacheServer> byId = new TreeMap<>();
-      joined.forEach(server -> byId.put(server.id(), server));
+      joined.forEach(server -> byId.put(server.id(), SHARED.of(server)));
       servers.forEach(server -> byId.put(server.id(), server));
       left.forEach(byId::remove);
       return new Roster(new ArrayList<>(byId.values()));

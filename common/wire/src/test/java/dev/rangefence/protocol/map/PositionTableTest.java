@@ -13,8 +13,26 @@ import net.jqwik.api.Combinators;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
 
 class PositionTableTest {
+  @Test
+  void aSharedTableTakesOverOnlyBucketsThatAreEqualInCutsAndValues() {
+    List<String> first = List.of("a");
+    PositionTable<List<String>> inUse = shared(7, first);
+
+    assertThat(shared(7, List.of("a")).get(7)).isSameAs(first);
+    assertThat(shared(7, List.of("b")).get(7)).containsExactly("b");
+    assertThat(shared(8, List.of("a")).get(7)).isNull();
+    assertThat(inUse.get(7)).isSameAs(first);
+  }
+
+  private static <V> PositionTable<V> shared(long position, V value) {
+    PositionTable.Editor<V> editor = PositionTable.<V>empty().edit();
+    editor.put(Interval.at(position), value);
+    return editor.finishShared();
+  }
+
   @Property(tries = 500)
   void agreesWithAPlainIntervalMap(
       @ForAll("changes") List<Span<Integer>> changes, @ForAll("intervals") Interval window) {

@@ -35,6 +35,19 @@ class RangeMapTest {
   }
 
   @Test
+  void mapsOfOneProcessShareTheirEqualServersHoweverTheyLearnedOfThem() {
+    Codec<MapUpdate> codec = Codec.of(MapUpdate.class);
+    RangeMap stepped =
+        map.apply(
+            new MapUpdate(10, 11, List.of(), List.of(new Span(Interval.at(7), 2)), List.of()));
+
+    RangeMap whole = RangeMap.EMPTY.apply(codec.decode(codec.encode(stepped.whole())));
+
+    assertThat(whole.ownerAt(7)).isSameAs(stepped.ownerAt(7)).isSameAs(whole.servers().get(1));
+    assertThat(whole.ownerAt(-7)).isSameAs(stepped.ownerAt(-7));
+  }
+
+  @Test
   void aWholeMapReplacesWhatWasThere() {
     List<Span> spans = List.of(new Span(Interval.at(7), 2));
     MapUpdate whole = new MapUpdate(0, 20, servers.subList(1, 2), spans, List.of());
