@@ -127,7 +127,8 @@ final class Run {
   private void warmUp(double rate) throws IOException {
     // A generator takes its first order only once it has connected, which can take many seconds.
     generator.run(new Step("connecting", Mode.FULL, rate, 0));
-    step(new Step(LoadSearch.WARM_UP, Mode.FLOOD, rate, options.warmUpLeft().toMillis() / 1000.0));
+    step(
+        new Step(LoadSearch.WARM_UP, Mode.WARM_UP, rate, options.warmUpLeft().toMillis() / 1000.0));
   }
 
   /** Makes ready for {@link #inTurns}. */
@@ -282,7 +283,7 @@ final class Run {
         "    %s, %s: %s; %d stale, %d errors; cores: %.2f client, %.2f server%n",
         contender,
         step.label(),
-        step.mode() == Mode.FLOOD || step.mode() == Mode.SWEEP
+        step.floods() || step.mode() == Mode.SWEEP
             ? number(result.answeredPerSecond()) + " queries/s answered"
             : "%s queries/s %s, p99 %s ms"
                 .formatted(

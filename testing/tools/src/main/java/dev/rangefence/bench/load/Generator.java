@@ -37,8 +37,8 @@ public final class Generator implements AutoCloseable {
   /** Sixteen queries of 20 KB values. Deeper pipelines fall out of the processor's cache. */
   private static final long BATCH_BYTES_PER_KEY = 330_000;
 
-  /** The most of all clients together. */
-  private static final int LOADING_WRITES = 4096;
+  /** The most of all clients together. More would only wait, until the servers refused them. */
+  private static final int LOADING_WRITES = 512;
 
   private static final int SWEEP_KEYS = 8;
 
@@ -178,14 +178,19 @@ public final class Generator implements AutoCloseable {
   /** Waits for the step's end. Returns false if it was given up before that. */
   private boolean supervise(Step step, List<Pacer> pacers, long startNanos)
       throws InterruptedException {
-    long graceNanos = step.mode() == Mode.FLOOD ? 0 : Pacer.TIMEOUT_NANOS;
+    long graceNanos = step.floods() ? 0 : Pacer.TIMEOUT_NANOS;
     long limitNanos = (long) (step.seconds() * 1e9) + graceNanos;
     int reviews = 0;
+    boolean aged = step.mode() != Mode.WARM_UP;
     while (!pacers.stream().allMatch(Pacer::finished)) {
       Thread.sleep(POLL_MILLIS);
       long elapsedNanos = System.nanoTime() - startNanos;
       if (elapsedNanos >= limitNanos) {
         break;
+      }
+      if (!aged && elapsedNanos >= limitNanos / 4 * 3) {
+        aged = true;
+        ageTheHeap();
       }
       if (elapsedNanos / REVIEW_NANOS > reviews) {
         reviews++;
@@ -198,6 +203,15 @@ public final class Generator implements AutoCloseable {
       }
     }
     return true;
+  }
+
+  /**
+   * As in an application that has run for a while. Otherwise each of the next 15 young collections
+   * would move the tables of hundreds of new clients, whichever system they belong to.
+   */
+  @SuppressWarnings("PMD.DoNotCallGarbageCollectionExplicitly")
+  private static void ageTheHeap() {
+    System.gc();
   }
 
   private boolean hopeless(Step step, Tally tally) {

@@ -35,6 +35,8 @@ public record Step(
     SWEEP,
     /** Offers more than the system can take, to see how much it does. Latencies mean nothing. */
     FLOOD,
+    /** A flood, near the end of which the clients' lasting objects are made old. */
+    WARM_UP,
     /** Open loop, given up as soon as it can no longer count as sustained. */
     TRIAL,
     /** Open loop, to the end. */
@@ -73,6 +75,10 @@ public record Step(
   public Step crashingLinked() {
     return new Step(
         label, mode, queriesPerSecond, seconds, floodDepth, fromSecond, bursts, victim, true);
+  }
+
+  public boolean floods() {
+    return mode == Mode.FLOOD || mode == Mode.WARM_UP;
   }
 
   boolean openLoop() {
