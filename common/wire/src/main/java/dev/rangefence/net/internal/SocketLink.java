@@ -146,7 +146,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   void sendControl(long call, Control message) {
     if (peer != null) { // Or what was kept back would leave on a link that never opened.
       wire.outbox().append(call, Control.CODEC, message, Control.MAX_FRAME_BYTES);
-      wire.flush();
+      wire.flushAll();
     }
   }
 
@@ -370,7 +370,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   @Override
   public void close() {
     if (peer != null && !ending.ended()) {
-      wire.flush();
+      wire.flushAll();
     }
     end(Closure.lost("closed by this end"));
   }
