@@ -239,6 +239,7 @@ final class Wire implements Socket.Listener {
     if (crew.hasSpares()) {
       crew.add(reading);
     } else {
+      crew.countRead();
       read();
     }
   }
