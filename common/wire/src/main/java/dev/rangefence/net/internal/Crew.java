@@ -26,7 +26,7 @@ final class Crew {
    * Recalls to hundreds of clients take milliseconds, for which a hit need not wait. Each read earns
    * the jobs one more, so that a flood of hits cannot hold the recalls up either.
    */
-  private static final int JOBS_BETWEEN_POLLS = 4;
+  private static final int JOBS_BETWEEN_POLLS = Integer.getInteger("lab.jobs", 4);
 
   private final EventExecutor thread;
   private final Jobs jobs = new Jobs();

@@ -102,6 +102,7 @@ final class LastingLoops extends MultiThreadIoEventLoopGroup {
         }
       }
       hands.work();
+      Lab.turn();
       return any;
     }
 

@@ -358,7 +358,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       return;
     }
     if (call != Control.CALL) {
-      receiver.onMessage(call, protocol.codec().decode(body));
+      M m = protocol.codec().decode(body); Lab.is(m.getClass()); receiver.onMessage(call, m);
     } else if (Control.CODEC.decode(body) instanceof Control.Goodbye goodbye) {
       // A request may have been acted on, whatever the peer thought of a later one.
       end(Closure.lost(goodbye.why().reason()));

@@ -37,13 +37,14 @@ final class Wire implements Socket.Listener {
 
   private static final int USUAL_BATCH_BYTES = 1 << 20;
 
+  private static final boolean NOTURNS = Boolean.getBoolean("lab.noturns");
   private final Crew crew;
   private final Buffers buffers;
   private final Owner owner;
   private final Outbox outbox;
   private final Jobs.Job reading = new Jobs.Job(this::read);
   private final Runnable flush = this::flush;
-  private final Jobs.Job flushing = new Jobs.Job(flush);
+  private final Jobs.Job flushing = new Jobs.Job(() -> { Lab.begin("flush"); flush(); Lab.end(); });
   private final Runnable deliver = this::deliver;
   private final Runnable tellOver = this::tellOver;
   private final Runnable tellBacklog;
@@ -118,7 +119,7 @@ final class Wire implements Socket.Listener {
 
   /** The same for a batch with gaps, if there are splices. It keeps none of their memory. */
   void flush(@Nullable Splices splices) {
-    flush(splices, !crew.hasSpares());
+    flush(splices, !crew.hasSpares() && !NOTURNS);
   }
 
   /** For a link that will have no further turn. */
@@ -249,6 +250,7 @@ final class Wire implements Socket.Listener {
     if (over || (paused && !hungUp)) {
       return;
     }
+    Lab.begin("read");
     try {
       boolean lasts = receive();
       if (arrived.isReadable()) {
@@ -263,6 +265,7 @@ final class Wire implements Socket.Listener {
     } catch (Throwable thrown) {
       end(thrown);
     } finally {
+      Lab.end();
       if (borrowed) {
         borrowed = false;
         arrived.release();
