@@ -22,12 +22,6 @@ final class Crew {
   /** The lock is held for a few microseconds, and a thread that sleeps for it loses about 50. */
   private static final int SPINS = 2000;
 
-  /**
-   * Recalls to hundreds of clients take milliseconds, for which a hit need not wait. Each read earns
-   * the jobs one more, so that a flood of hits cannot hold the recalls up either.
-   */
-  private static final int JOBS_BETWEEN_POLLS = Integer.getInteger("lab.jobs", 4);
-
   private final EventExecutor thread;
   private final Jobs jobs = new Jobs();
   private final @Nullable Spares spares;
@@ -36,7 +30,6 @@ final class Crew {
   private final Runnable work = this::workAsTask;
   private final boolean driven;
   private boolean workQueued;
-  private int readsSinceWork;
 
   /** Whoever runs inside holds the monitor too. A visitor claims this first, and others second. */
   private final AtomicReference<@Nullable Thread> holder = new AtomicReference<>();
@@ -108,11 +101,6 @@ final class Crew {
     }
   }
 
-  /** For a read that was no job, since there are no spares. */
-  void countRead() {
-    readsSinceWork++;
-  }
-
   boolean hasJobs() {
     return jobs.waiting() > 0;
   }
@@ -122,10 +110,6 @@ final class Crew {
     int waiting = jobs.waiting();
     int hands = 1 + (spares == null || waiting == 0 ? 0 : spares.wakeFor(waiting));
     int left = (waiting + hands - 1) / hands;
-    if (spares == null && driven) {
-      left = Math.min(left, JOBS_BETWEEN_POLLS + readsSinceWork);
-      readsSinceWork = 0;
-    }
     while (left > 0 && jobs.runOne()) {
       left--;
     }

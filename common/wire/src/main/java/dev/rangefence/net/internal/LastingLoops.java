@@ -102,7 +102,6 @@ final class LastingLoops extends MultiThreadIoEventLoopGroup {
         }
       }
       hands.work();
-      Lab.turn();
       return any;
     }
 

@@ -211,13 +211,11 @@ public final class NettyLoop implements Loop {
 
   /** Netty would only log a task's exception, and hide a timer's in a future that nobody reads. */
   private void runReporting(Runnable task) {
-    Lab.begin((task instanceof Alarm a ? a.task : task).getClass());
     try {
       crew.runInside(task);
     } catch (Throwable thrown) {
       report(thrown);
     }
-    Lab.end();
   }
 
   /** Tells the thread's handler, by which a server stops. It never throws. */

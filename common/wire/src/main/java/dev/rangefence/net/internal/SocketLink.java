@@ -146,7 +146,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   void sendControl(long call, Control message) {
     if (peer != null) { // Or what was kept back would leave on a link that never opened.
       wire.outbox().append(call, Control.CODEC, message, Control.MAX_FRAME_BYTES);
-      wire.flushAll();
+      wire.flush();
     }
   }
 
@@ -358,7 +358,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       return;
     }
     if (call != Control.CALL) {
-      M m = protocol.codec().decode(body); Lab.is(m.getClass()); receiver.onMessage(call, m);
+      receiver.onMessage(call, protocol.codec().decode(body));
     } else if (Control.CODEC.decode(body) instanceof Control.Goodbye goodbye) {
       // A request may have been acted on, whatever the peer thought of a later one.
       end(Closure.lost(goodbye.why().reason()));
@@ -370,7 +370,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   @Override
   public void close() {
     if (peer != null && !ending.ended()) {
-      wire.flushAll();
+      wire.flush();
     }
     end(Closure.lost("closed by this end"));
   }

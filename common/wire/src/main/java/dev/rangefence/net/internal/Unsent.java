@@ -9,27 +9,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/**
- * The bytes that a socket had no room for, or that must wait for their link's next turn. They are
- * packed tightly, so that their count is their cost.
- */
+/** The bytes that a socket had no room for, packed tightly so that their count is their cost. */
 final class Unsent {
   private static final int MIN_CHUNK_BYTES = 4 << 10;
 
   private final Deque<ByteBuf> chunks = new ArrayDeque<>(0);
   private long keptBytes;
   private long leftBytes;
-  private int allowedBytes;
-
-  /** Begins a turn, in which the socket gets at most so many bytes. */
-  void allow(int bytes) {
-    allowedBytes = bytes;
-  }
-
-  /** Whether bytes wait that the socket has not refused, so that no event will call for them. */
-  boolean needsAnotherTurn() {
-    return allowedBytes == 0 && bytes() > 0;
-  }
 
   long bytes() {
     return keptBytes - leftBytes;
@@ -48,9 +34,7 @@ final class Unsent {
   /** The same for a batch with gaps. Only what has to wait is copied. */
   void send(ByteBuf batch, Splices splices, Socket.Gathering socket) throws IOException {
     ByteBuffer[] pieces = splices.splicedInto(batch);
-    boolean whole = bytes() == 0 && batch.readableBytes() + splices.bytes() <= allowedBytes;
-    long taken = whole ? socket.write(pieces) : 0;
-    allowedBytes -= (int) taken;
+    long taken = bytes() == 0 ? socket.write(pieces) : 0;
     for (ByteBuffer piece : pieces) {
       int skipped = (int) Math.min(taken, piece.remaining());
       taken -= skipped;
@@ -62,7 +46,7 @@ final class Unsent {
 
   private void send(ByteBuf bytes, Socket socket, ByteBufAllocator allocator) throws IOException {
     if (bytes() == 0) {
-      write(bytes, socket);
+      socket.write(bytes);
     }
     while (bytes.isReadable()) {
       if (chunks.isEmpty() || !chunks.getLast().isWritable()) {
@@ -79,20 +63,13 @@ final class Unsent {
     while (bytes() > 0) {
       ByteBuf oldest = chunks.getFirst();
       int before = oldest.readableBytes();
-      write(oldest, socket);
+      socket.write(oldest);
       leftBytes += before - oldest.readableBytes();
       if (oldest.isReadable()) {
         return;
       }
       chunks.removeFirst().release();
     }
-  }
-
-  private void write(ByteBuf from, Socket socket) throws IOException {
-    int start = from.readerIndex();
-    int end = from.writerIndex();
-    socket.write(from.writerIndex(start + Math.min(allowedBytes, end - start)));
-    allowedBytes -= from.writerIndex(end).readerIndex() - start;
   }
 
   void release() {

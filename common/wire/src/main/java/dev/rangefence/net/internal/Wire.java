@@ -35,16 +35,13 @@ final class Wire implements Socket.Listener {
   /** More than TLS can have taken from the socket and not passed on. */
   private static final int HELD_BY_TLS_BYTES = 2 * Cipher.RECORD_BYTES;
 
-  private static final int USUAL_BATCH_BYTES = 1 << 20;
-
-  private static final boolean NOTURNS = Boolean.getBoolean("lab.noturns");
   private final Crew crew;
   private final Buffers buffers;
   private final Owner owner;
   private final Outbox outbox;
   private final Jobs.Job reading = new Jobs.Job(this::read);
   private final Runnable flush = this::flush;
-  private final Jobs.Job flushing = new Jobs.Job(() -> { Lab.begin("flush"); flush(); Lab.end(); });
+  private final Jobs.Job flushing = new Jobs.Job(flush);
   private final Runnable deliver = this::deliver;
   private final Runnable tellOver = this::tellOver;
   private final Runnable tellBacklog;
@@ -104,7 +101,7 @@ final class Wire implements Socket.Listener {
     }
   }
 
-  /** Hands the socket what it takes in one turn, and keeps the rest. It never throws. */
+  /** Hands the socket what it takes at once, and keeps the rest. It never throws. */
   void flush() {
     flush(null);
   }
@@ -119,17 +116,8 @@ final class Wire implements Socket.Listener {
 
   /** The same for a batch with gaps, if there are splices. It keeps none of their memory. */
   void flush(@Nullable Splices splices) {
-    flush(splices, !crew.hasSpares() && !NOTURNS);
-  }
-
-  /** For a link that will have no further turn. */
-  void flushAll() {
-    flush(null, false);
-  }
-
-  private void flush(@Nullable Splices splices, boolean inTurns) {
     try {
-      if ((!outbox.isEmpty() || unsentBytes > 0) && send(splices, inTurns)) {
+      if ((!outbox.isEmpty() || unsentBytes > 0) && send(splices)) {
         crew.runInside(tellBacklog);
       }
     } catch (Throwable thrown) {
@@ -138,23 +126,22 @@ final class Wire implements Socket.Listener {
   }
 
   /** Says whether the backlog has changed. */
-  private synchronized boolean send(@Nullable Splices splices, boolean inTurns) throws IOException {
+  private synchronized boolean send(@Nullable Splices splices) throws IOException {
     if (socket == null || mute) {
       return false;
     }
     long before = unsentBytes;
     mute = true;
+    unsent.retry(socket);
     ByteBuf full = outbox.take();
-    try {
-      unsent.allow(inTurns ? turnBytes(full, splices) : Integer.MAX_VALUE);
-      unsent.retry(socket);
-      if (full != null && splices != null) {
-        unsent.send(full, splices, (Socket.Gathering) socket);
-      } else if (full != null) {
-        sendBatch(full, socket);
-      }
-    } finally {
-      if (full != null) {
+    if (full != null) {
+      try {
+        if (splices == null) {
+          sendBatch(full, socket);
+        } else {
+          unsent.send(full, splices, (Socket.Gathering) socket);
+        }
+      } finally {
         buffers.giveBack(full);
       }
     }
@@ -163,22 +150,8 @@ final class Wire implements Socket.Listener {
       unsent.retry(socket); // An event that came before the line above has found nothing to do.
       unsentBytes = unsent.bytes();
     }
-    if (unsent.needsAnotherTurn()) {
-      crew.add(flushing);
-    }
     mute = false;
     return before + unsentBytes > 0;
-  }
-
-  /**
-   * The kernel would take 4 MiB at once, while the loop's other links wait for milliseconds. A
-   * usual batch comes on top of a turn's piece, so that it is not copied, and a backlog still
-   * shrinks.
-   */
-  private static int turnBytes(@Nullable ByteBuf batch, @Nullable Splices splices) {
-    int batchBytes =
-        (batch == null ? 0 : batch.readableBytes()) + (splices == null ? 0 : splices.bytes());
-    return Buffers.PIECE_BYTES + (batchBytes <= USUAL_BATCH_BYTES ? batchBytes : 0);
   }
 
   private void sendBatch(ByteBuf full, Socket to) throws IOException {
@@ -240,7 +213,6 @@ final class Wire implements Socket.Listener {
     if (crew.hasSpares()) {
       crew.add(reading);
     } else {
-      crew.countRead();
       read();
     }
   }
@@ -250,7 +222,6 @@ final class Wire implements Socket.Listener {
     if (over || (paused && !hungUp)) {
       return;
     }
-    Lab.begin("read");
     try {
       boolean lasts = receive();
       if (arrived.isReadable()) {
@@ -265,7 +236,6 @@ final class Wire implements Socket.Listener {
     } catch (Throwable thrown) {
       end(thrown);
     } finally {
-      Lab.end();
       if (borrowed) {
         borrowed = false;
         arrived.release();

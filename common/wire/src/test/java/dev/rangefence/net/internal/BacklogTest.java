@@ -54,29 +54,6 @@ class BacklogTest {
   }
 
   @Test
-  void aFrameOfMegabytesLeavesPieceByPieceWithNoEventFromItsSocket() {
-    Peer peer = new Peer();
-
-    peer.link.send(5 * MIB - FrameReader.HEADER_BYTES);
-    assertThat(peer.held.socket.written.readableBytes()).isEqualTo(Buffers.PIECE_BYTES);
-
-    peer.held.loop.runPendingTasks();
-    assertThat(peer.held.socket.written.readableBytes()).isEqualTo(5 * MIB);
-    assertThat(pool.heldBytes()).hasValue(0);
-    assertThat(peer.link.writable()).isTrue();
-  }
-
-  @Test
-  void aLinkThatClosesSendsAllThatItsSocketTakes() {
-    Peer peer = new Peer();
-
-    peer.link.send(5 * MIB - FrameReader.HEADER_BYTES);
-    peer.link.close();
-
-    assertThat(peer.held.socket.written.readableBytes()).isEqualTo(5 * MIB);
-  }
-
-  @Test
   void largeRepliesAreRefusedFirstAndHaveRoomAgainOnceOthersHaveLeft() {
     Peer slow = new Peer().send(5 * MIB);
     Link<Integer> other = new Peer().link;
