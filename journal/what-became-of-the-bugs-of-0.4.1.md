@@ -15,23 +15,19 @@ The aim was to end every known wrong answer before any work on speed, by narrowi
 | [A library skips the event triggers](bugs/supautils-skips-the-event-triggers.md) | Fixed, by keeping nothing in memory there |
 | [A removed user is still admitted](a-withdrawal-that-is-confirmed.md) | Fixed, but for linked servers |
 | [A killed client's late write](roll-calls.md) | Fixed. A distant writer now delays others of its key |
-| A client follows an empty cluster | Open. Commit 2ffa4ec8 has a fix |
-| A recovery mixes two copies | Open. Commit 5db34284 has a fix |
-| [A second founding](bugs/a-second-founding.md) | Open, with an attempt |
-| Old controllers answer after `recover`, and clocks order clusters | Open, and not tried |
+| [A client follows an empty cluster](bugs/a-client-follows-an-empty-cluster.md) | Fixed, with no clock. After a restore on PostgreSQL, clients need a restart |
+| [A recovery mixes two copies](bugs/relabelled-histories-are-mixed.md) | Fixed |
+| [A second founding](bugs/a-second-founding.md) | Fixed |
+| `/health` advises `accept-loss` beside a standby that has every commit | Fixed. It names that standby first |
+| [Clocks decide whether a mistaken cluster stops](bugs/a-mistaken-cluster-goes-on-beside-the-data.md) | Fixed, but for ids from before 0.5.0 and relabelled ones |
+| Old controllers answer after `recover` | Open. Commit 2bc9991b has a fix, which ends hits 10 s into an outage of all storage |
 
 Versions that run out without controllers are open too.
 
-## Two fixes that stayed out
+## A fix that stayed out
 
-Both are in the history, and not in the product, because no independent test had time to try them under faults. Commit 2ffa4ec8 stands on the other, and has a journal entry of its own.
-
-A review by reading left these points for whoever takes them up:
-
-- A recovery sees only the groups that have a leader. If the newer copy's group has none, `--without-missing` still goes on with the older copy.
-- An empty tablet that has a guard, beside the real group that returns, would block a recovery until nodes are left out.
-- A controller of 0.4.1 can send an order that the changed storage nodes cannot read, and cannot read the changed `restore`.
-- No client follows a restore on PostgreSQL, and wall clocks still order clusters.
+In commit 2bc9991b a controller promises no lease once storage has been silent for 9 s. In an independent test, a cut-off server's last hit came after 10.0 s, and the recovery ended after 22.9.
+But every controller then asks storage, which moves the simulation's seeds: two tests of overload that are expected to fail passed by chance. The fault scenarios have not run with it on an idle machine either.
 
 ## What the independent tests found
 
@@ -51,4 +47,4 @@ Ten more minutes on 5b27c59a found nothing: no revocation of 3,901 was undone un
 ## Wrong guesses
 
 We expected this work to leave less code than it found. The deletions in the gateway and in PostgreSQL's history were outweighed by exports, confirmed withdrawals, roll calls and fresh logins.
-We also planned for all parts to be built side by side. The work on clusters' identity began last, and so none of it is in.
+We also planned for all parts to be built side by side. The work on clusters' identity began last, and so came in later than the rest.

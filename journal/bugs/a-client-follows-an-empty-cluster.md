@@ -44,4 +44,5 @@ Cache servers still follow an empty successor. They have promised nothing to a c
 `ClusterTrackerTest`, `CreateIT.aRunningClientRefusesAnEmptyClusterAndFollowsARestoreOfItsOwn`, the mistaken creation and its planted bug in `DiskDisastersTest`, and `heirs.pml`. The simulation no longer sets the controllers' clocks to agree.
 
 Fault tests that need old clients to follow a wiped cluster now found it as an heir, and check what they checked before. Contemporaries in `ClusterTrackerTest` are now founded at another address, as a real one must be.
+An independent test of real processes found one regression, in [which other cluster stops a new one](a-mistaken-cluster-goes-on-beside-the-data.md).
 The planted bug that founds a cluster unasked was no longer caught, since running clients refused that cluster. Its story now restarts the clients in half of the seeds.
