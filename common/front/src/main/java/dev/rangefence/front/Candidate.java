@@ -4,8 +4,11 @@ import dev.rangefence.postgres.Primary;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.jdbc.PgStatement;
 import org.postgresql.util.PSQLException;
@@ -47,8 +50,14 @@ final class Candidate {
   private volatile Answer answer = new Answer(null, null);
   private volatile CompletableFuture<Void> asking = CompletableFuture.completedFuture(null);
 
-  /** The latest login, for when the host has no room for another. */
-  private @Nullable Connection kept;
+  /** The latest login. It answers sooner than another, and when the host has no room for one. */
+  private volatile @Nullable Connection kept;
+
+  /** What a glance has found, until a question that began after it has ended. */
+  private final AtomicReference<@Nullable PrimaryRun> promoted = new AtomicReference<>();
+
+  /** Those that are wanted and have not ended. All who want one during another share the next. */
+  private final AtomicInteger glances = new AtomicInteger();
 
   Candidate(String name, Primary.Login login) {
     this.name = name;
@@ -60,7 +69,35 @@ final class Candidate {
   }
 
   Answer answer() {
-    return answer;
+    PrimaryRun glimpsed = promoted.get();
+    return glimpsed == null ? answer : new Answer(glimpsed, null);
+  }
+
+  /**
+   * Asks a standby over the kept session, which outlives a promotion. That takes one round trip,
+   * where a login takes five or more. It does not wait for the answer.
+   */
+  void glance() {
+    if (answer().primary() == null && glances.getAndIncrement() == 0) {
+      Thread.startVirtualThread(() -> {
+        for (int wanted = 1; wanted > 0; wanted = glances.addAndGet(-wanted)) {
+          askKeptSession();
+        }
+      });
+    }
+  }
+
+  private void askKeptSession() {
+    Connection session = kept;
+    try {
+      if (session != null) {
+        synchronized (session) { // So that it gets no cancel that is meant for another statement.
+          PrimaryRun.of(session).ifPresent(promoted::set);
+        }
+      }
+    } catch (SQLException endedOrReplaced) {
+      // The next login tells.
+    }
   }
 
   boolean owesAnAnswer() {
@@ -72,32 +109,40 @@ final class Candidate {
     asking =
         CompletableFuture.runAsync(
             () -> {
+              PrimaryRun glimpsed = promoted.get();
               try {
-                answer = new Answer(PrimaryRun.of(reach()).orElse(null), null);
+                answer = new Answer(reach().orElse(null), null);
               } catch (SQLException e) {
-                answer = new Answer(answer.primary(), e);
+                answer = new Answer(answer().primary(), e);
               }
+              promoted.compareAndSet(glimpsed, null);
             },
             Thread::startVirtualThread);
     return asking;
   }
 
-  /** A session with the server to which the host's name leads now. */
-  private Connection reach() throws SQLException {
+  /** Asks the server to which the host's name leads now. */
+  private Optional<PrimaryRun> reach() throws SQLException {
     Connection fresh;
     try {
       fresh = login.open();
     } catch (SQLException e) {
-      if (kept != null && new Answer(null, e).isRefusal() && getsACancel(kept)) {
-        return kept;
+      Connection session = kept;
+      if (session != null && new Answer(null, e).isRefusal()) {
+        synchronized (session) {
+          if (getsACancel(session)) {
+            return PrimaryRun.of(session);
+          }
+        }
       }
       throw e;
     }
-    keep(fresh);
     try (Statement statement = fresh.createStatement()) {
       statement.execute(SETTINGS);
+      return PrimaryRun.of(fresh);
+    } finally {
+      keep(fresh); // Only now, so that glances go on meanwhile.
     }
-    return fresh;
   }
 
   /**

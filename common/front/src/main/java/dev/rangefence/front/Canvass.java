@@ -93,6 +93,18 @@ final class Canvass {
     return asked.stream().filter(host -> !host.owesAnAnswer()).toList();
   }
 
+  /** Has the standbys asked whether they still are, and does not wait. Any thread may call it. */
+  void glance() {
+    hosts.forEach(Candidate::glance);
+  }
+
+  /** Whether some host's latest word is that it is another primary. Any thread may call it. */
+  boolean knowsARivalOf(PrimaryRun primary) {
+    return hosts.stream()
+        .map(Candidate::answer)
+        .anyMatch(answer -> answer.isPrimaryNow() && !primary.equals(answer.primary()));
+  }
+
   void close() {
     hosts.forEach(Candidate::close);
   }

@@ -40,6 +40,8 @@ public final class FrontedDatabase implements FrontedStore {
    */
   private volatile @Nullable StoreUnavailable cutOff;
 
+  private volatile @Nullable PrimaryRun leasedBy;
+
   /**
    * Returns without waiting for the database to be reachable.
    *
@@ -65,6 +67,7 @@ public final class FrontedDatabase implements FrontedStore {
             Schemas.check(leaseSession); // It may have been made anew since the session opened.
             Standing standing = standing(leaseSession, cluster);
             cutOff = null;
+            leasedBy = leaseSession.primaryRun();
             return new Standing(standing.generation(), standing.kept(), standing.problems(), age);
           } catch (SQLException e) {
             if (Session.WRONG_SCHEMA.equals(e.getSQLState()) || !Session.isRejection(e)) {
@@ -76,6 +79,12 @@ public final class FrontedDatabase implements FrontedStore {
           }
         },
         leaseThread);
+  }
+
+  @Override
+  public boolean isSuperseded() {
+    PrimaryRun last = leasedBy;
+    return last != null && primary.hasARival(last);
   }
 
   /** With no cluster, it is what the cluster that is served would be told. */

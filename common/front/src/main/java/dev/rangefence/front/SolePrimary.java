@@ -66,6 +66,7 @@ final class SolePrimary {
    * @return how long before this call the proof of that may have begun
    */
   Duration renew(Session session) throws SQLException {
+    canvass.glance();
     Seen latest = sole;
     if (latest != null && holds(latest, session, FRESH_FOR)) {
       return age(latest);
@@ -158,7 +159,13 @@ final class SolePrimary {
   private boolean holds(@Nullable Seen seen, Session session, Duration limit) throws SQLException {
     return seen != null
         && seen.primary().equals(session.primaryRun())
-        && age(seen).compareTo(limit) < 0;
+        && age(seen).compareTo(limit) < 0
+        && !hasARival(seen.primary());
+  }
+
+  /** A distant host answers too late for any canvass, so its word counts from when it comes. */
+  boolean hasARival(PrimaryRun primary) {
+    return canvass.knowsARivalOf(primary);
   }
 
   private Duration age(Seen seen) {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby is promoted, and the former primary runs on (F14). The servers' clock is held. */
 final class FormerPrimariesTest extends Stage {
@@ -153,6 +154,43 @@ final class FormerPrimariesTest extends Stage {
     name.thaw();
     pass(RENEWAL);
     assertThat(standing().generation()).isNotZero();
+  }
+
+  @Test
+  void aSuccessorWhoseLoginsAreSlowVoidsTheLeaseThatRuns() throws Exception {
+    name.moveTo(standby.port());
+    warmUp(server.port(), name.port());
+    awaitAKeptSessionAtTheStandby();
+    name.holdLogins();
+    promoteAndRevoke();
+    cache.lease(CLUSTER).exceptionally(_ -> null).join();
+    for (int tries = 0; tries < 400 && !cache.isSuperseded(); tries++) {
+      Thread.sleep(10);
+    }
+    assertThat(cache.isSuperseded()).isTrue();
+    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("each answer as the primary");
+    assertThatThrownBy(this::standing).hasMessageContaining("each answer as the primary");
+  }
+
+  /** A host is asked again only once it has answered. */
+  private void awaitAKeptSessionAtTheStandby() {
+    for (int before = name.logins(); name.logins() == before; ) {
+      pass(RENEWAL);
+      standing();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like a standby that has died, which must not stop reads",
+      withExceptions = AssertionError.class)
+  void aSuccessorThatIsOutOfReachEndsTheLeases() throws Exception {
+    name.moveTo(standby.port());
+    warmUp(server.port(), name.port());
+    name.freeze();
+    promoteAndRevoke();
+    pass(FrontedStore.TERM);
+    assertThatThrownBy(this::standing).isInstanceOf(CompletionException.class);
   }
 
   /** It stands for any refusal, such as that of a server with no free connection. */

@@ -16,6 +16,8 @@ final class MovingName implements AutoCloseable {
   private volatile int target;
   private volatile CompletableFuture<Void> thawed = CompletableFuture.completedFuture(null);
 
+  private volatile CompletableFuture<Void> admitted = CompletableFuture.completedFuture(null);
+
   MovingName(int target) throws IOException {
     this.target = target;
     Thread.startVirtualThread(this::accept);
@@ -38,8 +40,14 @@ final class MovingName implements AutoCloseable {
     thawed = new CompletableFuture<>();
   }
 
+  /** Open connections go on, and later ones hang until {@link #thaw}, as slow logins do. */
+  void holdLogins() {
+    admitted = new CompletableFuture<>();
+  }
+
   void thaw() {
     thawed.complete(null);
+    admitted.complete(null);
   }
 
   private void accept() {
@@ -55,6 +63,7 @@ final class MovingName implements AutoCloseable {
   }
 
   private void serve(Socket client) {
+    admitted.join();
     try (client;
         Socket server = new Socket(LOOPBACK, target)) {
       Thread.startVirtualThread(() -> copy(client, server));

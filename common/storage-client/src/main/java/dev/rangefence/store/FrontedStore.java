@@ -67,6 +67,11 @@ public interface FrontedStore extends AutoCloseable {
 
   CompletableFuture<Standing> lease(ClusterId cluster);
 
+  /** Whether the last lease is void, since another server says that it is the primary (F14). */
+  default boolean isSuperseded() {
+    return false;
+  }
+
   /** Reads a value that was current at some moment after this call. */
   CompletableFuture<Filled> fill(Key key);
 

@@ -62,6 +62,9 @@ final class GenerationLease {
   }
 
   private void tick() {
+    if (shared.fronting().store().isSuperseded()) {
+      current = () -> 0;
+    }
     if (current.nanosLeft() < LEAST_NANOS) {
       end();
     }
@@ -76,7 +79,7 @@ final class GenerationLease {
           (answer, error) -> {
             asking = false;
             failure = error == null ? null : Decline.after(error).cause();
-            if (answer != null) {
+            if (answer != null && !shared.fronting().store().isSuperseded()) {
               take(answer, () -> term.nanosLeft() - answer.age().toNanos());
             }
           });
