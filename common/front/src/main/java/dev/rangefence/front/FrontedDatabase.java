@@ -149,7 +149,12 @@ public final class FrontedDatabase implements FrontedStore {
 
   @Override
   public CompletableFuture<Filled> fill(Key key) {
-    return unlessCutOff(() -> readers.fill(key));
+    return unlessCutOff(() -> readers.fill(key, true));
+  }
+
+  @Override
+  public CompletableFuture<Filled> peek(Key key) {
+    return unlessCutOff(() -> readers.fill(key, false));
   }
 
   @Override

@@ -1,11 +1,14 @@
 -- What "rangefence front" calls. Each suspends before it locks a table, so that the table's users do not
 -- wait behind that lock for the leases to run out.
 
+-- The view would parse every definition. It is locked all the same, since setup takes that lock first.
 create function named(wanted text) returns fronted language plpgsql stable as $$
 declare
   f fronted;
 begin
-  select * into f from fronted where name = wanted;
+  perform from fronted where false;
+  select definition.* into f from pg_proc, json_populate_record(null::fronted, substr(prosrc, 3)::json) definition
+    where proname = ('definition_' || wanted)::name and pronamespace = 'rangefence_front'::regnamespace;
   if not found then raise 'no table is fronted under the name %', quote_literal(wanted); end if;
   return f;
 end $$;

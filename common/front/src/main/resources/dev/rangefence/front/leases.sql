@@ -115,7 +115,8 @@ begin
   keepable := array_fill(0, array[cardinality(keys)]);
   begin
     lock table all_keys in share mode nowait;
-    generation := generation(state());
+    generation := state();
+    generation := generation(generation); -- With a volatile argument, it would be planned at each call.
     secret := secret();
     for n in 1 .. cardinality(keys) loop
       if pg_try_advisory_xact_lock(intent(convert_to(keys[n], 'UTF8'), secret)) then keepable[n] := generation; end if;

@@ -4,10 +4,10 @@
 -- DDL wait, as a query does. Locks on all partitions could fill the database's table of locks.
 create function hold_tables(keys text[]) returns void language plpgsql set search_path from current as $$
 declare
-  f fronted;
+  name text;
 begin
-  for f in select * from fronted where name in (select split_part(key, '/', 1) from unnest(keys) key) loop
-    execute format('lock table only %s in access share mode', table_of(f));
+  for name in select distinct split_part(key, '/', 1) from unnest(keys) key order by 1 loop
+    execute format('lock table only %s in access share mode', table_of(named(name)));
   end loop;
 end $$;
 
@@ -37,11 +37,14 @@ begin
   return parts;
 end $$;
 
+create function is_big(type oid) returns boolean language sql immutable
+  return type = any ('{int8,numeric,_int8,_numeric}'::regtype[]::oid[]);
+
 -- An expression for a column's JSON. Many parsers round a number to 53 bits, so that two ids become one. So
 -- a bigint or a numeric is a string, also in an array. The type is looked at in each query, since a migration
 -- may widen it. With a null beside it, a domain counts as its base type.
 create function value_expression(part name) returns text language sql immutable
-  return format($e$case when pg_typeof(coalesce(t.%1$I, null)) = any ('{int8,numeric,_int8,_numeric}'::regtype[])
+  return format($e$case when rangefence_front.is_big(pg_typeof(coalesce(t.%1$I, null)))
     then regexp_replace(to_json(t.%1$I)::text, '-?[0-9][0-9.]*', E'"\\&"', 'g')::json
     else to_json(t.%1$I) end as %1$I$e$, part);
 

@@ -293,6 +293,7 @@ final class DdlTest extends Stage {
 
   @Test
   void aReadNeverFindsATableEmptyThatWasTruncatedAndFilled() throws Exception {
+    dropShortcuts();
     rewrite("hold_tables", "begin", "begin set lock_timeout = 0;");
     owner.run("begin; truncate grants; insert into grants values (1, 'carol')");
     var values = cache.readTogether(List.of(Key.of("sql/acl/1")));

@@ -143,6 +143,11 @@ abstract class Stage implements FrontedStore.Owners {
     superuser.run(text.replace(old, replacement));
   }
 
+  /** Has the database's routine do every read, as it does those that have no shortcut. */
+  final void dropShortcuts() throws SQLException {
+    superuser.run("drop function rangefence_front.shortcut");
+  }
+
   final String url(String user) {
     return "jdbc:postgresql://127.0.0.1:" + server.port() + "/" + databaseName + "?user=" + user;
   }

@@ -75,6 +75,11 @@ public interface FrontedStore extends AutoCloseable {
   /** Reads a value that was current at some moment after this call. */
   CompletableFuture<Filled> fill(Key key);
 
+  /** The same, for a value that will not be kept, and so need not be probed. */
+  default CompletableFuture<Filled> peek(Key key) {
+    return fill(key);
+  }
+
   /** Reads values that were all current at one moment after this call (F6). */
   CompletableFuture<List<Bytes>> readTogether(List<Key> keys);
 

@@ -132,7 +132,7 @@ public final class FrontedKeys {
     flights.put(key, flight);
     counters.add(Count.STORAGE_READS);
     Futures.whenDone(
-        fronting.store().fill(key),
+        flight.tenure == null ? fronting.store().peek(key) : fronting.store().fill(key),
         loop,
         (filled, failure) -> {
           flights.remove(key);
