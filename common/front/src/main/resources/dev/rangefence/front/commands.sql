@@ -29,6 +29,13 @@ create function key_expression(f fronted, of_row text) returns text language sql
         of_row, replace(part, '"', '""'))), '' order by n)
     from unnest(f.key_columns) with ordinality u(part, n));
 
+-- An expression for the columns of a row that a key and its value come from.
+create function fronted_columns(f fronted, of_row text) returns text language sql stable
+  return (select format('row(%s)::record', string_agg(format('%s."%s"', of_row, replace(part, '"', '""')), ', '))
+    from unnest(f.key_columns || f.value_columns) part);
+
+-- An update drops nothing if it leaves those columns as they were. They are compared as bytes, since equal values
+-- may be spelled in two ways, and an operator could be a user's code.
 create function define_trigger(f fronted) returns void language plpgsql as $$
 begin
   perform run_ddl(format('create or replace function rangefence_front.%I() returns pg_catalog.trigger language plpgsql
@@ -38,6 +45,12 @@ begin
       declare was text; became text; done text;
       begin
         if tg_op = 'TRUNCATE' then perform truncated(%4$L, tg_relid, %5$L); return null; end if;
+        if tg_op = 'UPDATE' then
+          begin
+            if %6$s *= %7$s then return null; end if;
+          exception when others then null; -- A column has gone, or this session's plan is old.
+          end;
+        end if;
         begin
           was := %1$s;
           became := %2$s;
@@ -56,7 +69,7 @@ begin
       end $body$,
       key_expression(f, 'old'), key_expression(f, 'new'),
       format('select %s, %s', key_expression(f, '($1)'), key_expression(f, '($2)')), f.name,
-      array[f.schema_name, f.table_name])));
+      array[f.schema_name, f.table_name], fronted_columns(f, 'old'), fronted_columns(f, 'new'))));
 end $$;
 
 -- The owner of a table could make this role run its code, in a cast or a view.

@@ -132,7 +132,7 @@ final class ComparedTable implements AutoCloseable {
       try {
         sql(
             "set local statement_timeout = '1s'; set constraints all immediate; update @t set @v ="
-                + " 0");
+                + " @v + 1");
         return;
       } catch (SQLException e) {
         if (seconds > 13 || !"57014".equals(e.getSQLState())) {

@@ -34,7 +34,12 @@ import org.junit.jupiter.api.io.TempDir;
  */
 abstract class Stage implements FrontedStore.Owners {
   static final ClusterId CLUSTER = new ClusterId(1, 77);
-  static final String REVOKE = "update grants set privilege = 'none' where securable = 1";
+
+  /** It changes the row each time, since an update that does not drops nothing. */
+  static final String REVOKE =
+      "update grants set privilege = case privilege when 'none' then 'none again' else 'none' end"
+          + " where securable = 1";
+
   private static final int CLOSING_LOCK = 4242;
   private static final AtomicInteger DATABASES = new AtomicInteger();
 
