@@ -26,8 +26,8 @@ begin
   -- A relay that has died has left its gate open.
   if pg_sequence_last_value('asleep') = round
       and not pg_try_advisory_xact_lock_shared(1380339201, round::bit(32)::int) then
+    done := setval('asleep', 0); -- First, since the relay may be in its next sleep by the time that this goes on.
     done := pg_cancel_backend((round >> 32)::int);
-    done := setval('asleep', 0);
   end if;
   raise sqlstate 'RF999';
 exception

@@ -139,6 +139,26 @@ final class WritersTest extends Stage {
   }
 
   @Test
+  void aWriterThatStallsOnceItHasRungLeavesTheRelaysNextSleepMarked() throws Exception {
+    String ring = "done := pg_cancel_backend((round >> 32)::int);";
+    rewrite("ring", ring, ring + "perform pg_advisory_xact_lock_shared(9);");
+    rewrite("sleep_before", "pg_sleep(0.2)", "pg_sleep(3600)");
+    relay.run("set statement_timeout = 0");
+    superuser.run("select pg_advisory_lock(9)");
+    CompletableFuture<Void> turned = begin(relay, "select rangefence_front.turn(77, '{}', '{}', 0)");
+    await("pg_sequence_last_value('rangefence_front.asleep') <> 0");
+    CompletableFuture<Void> rung =
+        begin(
+            owner,
+            "set search_path = rangefence_front; select ring(pg_sequence_last_value('asleep'))");
+    turned.join();
+    relay.run("select setval('rangefence_front.asleep', 7)"); // As its next sleep does.
+    superuser.run("select pg_advisory_unlock(9)");
+    rung.join();
+    assertThat(owner.text("select last_value from asleep")).contains("7");
+  }
+
+  @Test
   void aRollbackToASavepointLosesNoIntent() throws Exception {
     write(
         owner, "begin; " + REVOKE + "; savepoint s; set constraints all immediate; rollback to s");
