@@ -17,10 +17,20 @@ end $$;
 -- DETACH PARTITION CONCURRENTLY hides the partition's rows in a commit of its own, long before the
 -- command ends. It cannot run in a function, and keywords cannot be escaped, so the text of the query
 -- always has these two words. From that commit on, the catalog shows the partition as being detached.
+--
+-- That command is the only one of its transaction, so the text of a long script is searched once.
+create function may_detach_concurrently() returns boolean language plpgsql as $$
+begin
+  if current_setting('rangefence_front.searched', true) = statement_timestamp()::text then return false; end if;
+  if current_query() ~* 'detach.*concurrently' then return true; end if;
+  perform set_config('rangefence_front.searched', statement_timestamp()::text, true);
+  return false;
+end $$;
+
 create function before_ddl() returns event_trigger
 language plpgsql security definer set search_path from current set lock_timeout = 0 as $$
 begin
-  if tg_tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently' then
+  if tg_tag = 'ALTER TABLE' and may_detach_concurrently() then
     -- Its table may be fronted while it waits for a lock.
     begin
       lock table rangefence_front.open_ddl in row exclusive mode;
