@@ -152,6 +152,8 @@ language plpgsql stable set plan_cache_mode = force_generic_plan set jit = off a
 declare
   f fronted;
   parts oid[];
+  has_flush constant boolean := has_flush();
+  guard_problem constant text := guard_problem();
 begin
   for f in select * from fronted order by 1 loop
     name := f.name;
@@ -160,8 +162,8 @@ begin
       when f.paused then 'it is paused'
       when exists (select from pg_class where oid = any (parts) and relpersistence = 'u')
         then 'it is unlogged, so a crash would empty it'
-      when not has_flush() then 'the trigger on rangefence_front.last_word is missing or disabled'
-      else coalesce(guard_problem(), unfitness(f), (
+      when not has_flush then 'the trigger on rangefence_front.last_word is missing or disabled'
+      else coalesce(guard_problem, unfitness(f), (
         select min(format('a trigger on %s is missing or disabled', part::regclass)) from unarmed(f, parts) part)) end;
     shape := case when problem is null then (
       select string_agg(concat_ws(' ', f.name, part,
