@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -55,6 +56,10 @@ final class Readers implements AutoCloseable {
   }
 
   private final Deque<Read> waiting = new ArrayDeque<>();
+
+  /** The last to rest is called first, since its process in the database is still warm. */
+  private final Deque<Semaphore> resting = new ArrayDeque<>();
+
   private final AtomicInteger reconnects = new AtomicInteger();
   private final SolePrimary primary;
   private final StandbyWait standbyWait;
@@ -105,20 +110,30 @@ final class Readers implements AutoCloseable {
   private synchronized void enqueue(Read read) {
     if (waiting.size() < MAX_WAITING) {
       waiting.add(read);
-      notifyAll();
+      if (!resting.isEmpty()) {
+        resting.pop().release();
+      }
     } else {
       read.result().completeExceptionally(StoreUnavailable.overloaded());
     }
   }
 
-  private synchronized List<Read> take() throws InterruptedException {
-    while (waiting.isEmpty()
-        || System.nanoTime() - waiting.element().sinceNanos() > MAX_WAIT_NANOS) {
-      if (waiting.isEmpty()) {
-        wait();
-      } else {
-        waiting.remove().result().completeExceptionally(StoreUnavailable.overloaded());
-      }
+  private List<Read> take(Semaphore call) throws InterruptedException {
+    List<Read> batch;
+    while ((batch = takeOrRest(call)).isEmpty()) {
+      call.acquire();
+    }
+    return batch;
+  }
+
+  private synchronized List<Read> takeOrRest(Semaphore call) {
+    while (!waiting.isEmpty()
+        && System.nanoTime() - waiting.element().sinceNanos() > MAX_WAIT_NANOS) {
+      waiting.remove().result().completeExceptionally(StoreUnavailable.overloaded());
+    }
+    if (waiting.isEmpty()) {
+      resting.push(call);
+      return List.of();
     }
     List<Read> batch = new ArrayList<>(List.of(waiting.remove()));
     int keys = batch.getFirst().keys().size();
@@ -137,9 +152,10 @@ final class Readers implements AutoCloseable {
   private void work(DataSource source) {
     try (Session session = new Session(source)) {
       Queries queries = new Queries(session);
+      Semaphore call = new Semaphore(0);
       int reconnected = 0;
       while (true) {
-        List<Read> batch = take();
+        List<Read> batch = take(call);
         if (reconnected != reconnects.get()) {
           reconnected = reconnects.get();
           session.close();
