@@ -63,9 +63,11 @@ final class Readers implements AutoCloseable {
   private final AtomicInteger reconnects = new AtomicInteger();
   private final SolePrimary primary;
   private final StandbyWait standbyWait;
+  private final Refusals refusals;
   private final List<Thread> threads;
 
-  Readers(DataSource source, SolePrimary primary, StandbyWait standbyWait) {
+  Readers(DataSource source, SolePrimary primary, StandbyWait standbyWait, Refusals refusals) {
+    this.refusals = refusals;
     this.primary = primary;
     this.standbyWait = standbyWait;
     Thread.Builder builder = Thread.ofPlatform().name("front-reader-", 1).daemon();
@@ -119,9 +121,10 @@ final class Readers implements AutoCloseable {
   }
 
   private List<Read> take(Semaphore call) throws InterruptedException {
-    List<Read> batch;
-    while ((batch = takeOrRest(call)).isEmpty()) {
+    List<Read> batch = takeOrRest(call);
+    while (batch.isEmpty()) {
       call.acquire();
+      batch = takeOrRest(call);
     }
     return batch;
   }
@@ -164,12 +167,16 @@ final class Readers implements AutoCloseable {
           List<String> keys = batch.stream().flatMap(read -> read.keys().stream()).toList();
           List<Row> rows = onceReplicated(session, queries.read(keys, batch.getFirst().probed()));
           primary.confirm(session); // Afterwards, since a frozen primary answers once it thaws.
+          refusals.clear(batch.getFirst().table());
           deliver(batch, rows);
         } catch (SQLException e) {
           StoreUnavailable failure =
               UNREADABLE.contains(String.valueOf(e.getSQLState()))
                   ? unreadable(Session.describe(e))
                   : FrontedDatabase.failure(session, e);
+          if (Session.isRejection(e)) {
+            refusals.note(batch.getFirst().table(), Session.describe(e));
+          }
           batch.forEach(read -> read.result().completeExceptionally(failure));
         }
       }
@@ -199,7 +206,8 @@ final class Readers implements AutoCloseable {
         deliver(read, rows.subList(from, to));
       } else if (from > 0) {
         // The values before it have used up the statement's room.
-        enqueue(new Read(read.keys(), read.table(), read.probed(), System.nanoTime(), read.result()));
+        enqueue(
+            new Read(read.keys(), read.table(), read.probed(), System.nanoTime(), read.result()));
       } else {
         reject(read, "the fronted keys of one read have more than 16 MiB of rows");
       }

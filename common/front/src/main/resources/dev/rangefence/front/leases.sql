@@ -20,11 +20,22 @@ begin
   return null;
 end $$;
 
+-- Aurora is reported to refuse these. Values that are not kept need neither.
+create function log_problem() returns text language plpgsql as $$
+begin
+  perform pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(), replicated();
+  return null;
+exception when object_not_in_prerequisite_state or feature_not_supported or insufficient_privilege then
+  return 'the database hides the positions in its log: ' || sqlerrm;
+end $$;
+
 -- Why nothing is kept just now, or null.
 create function trouble(sealed sealed_opening, cluster bigint) returns text language plpgsql as $$
 begin
   if cluster <> coalesce(sealed.cluster, opened('cluster')) then
     return 'the database serves another cluster';
+  elsif log_problem() is not null then
+    return log_problem();
   elsif replicated() is null then
     return 'the standbys cannot be seen, so a superuser must run ''rangefence front setup'' again';
   elsif sealed.state is not null then

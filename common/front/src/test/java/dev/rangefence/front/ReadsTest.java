@@ -314,4 +314,24 @@ final class ReadsTest extends Stage {
     admin.add("t", "t", List.of("id"), List.of("v"));
     assertThat(read("t/1").split(",", -1)).hasSize(5000);
   }
+
+  @Test
+  void aTableWhoseMissesAreRefusedHasAProblemUntilOneSucceeds() throws Exception {
+    owner.run("revoke select on grants from owner");
+    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("permission denied");
+    assertThat(standing().problems().get("acl")).contains("permission denied");
+
+    owner.run("grant select on grants to owner");
+    read("acl/1");
+    assertThat(standing().problems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_current_wal_flush_lsn", "pg_stat_get_wal_senders"})
+  void whereTheLogIsHiddenNothingIsKeptAndReadsGoOn(String function) throws Exception {
+    superuser.run("revoke execute on function " + function + " from public");
+    assertThat(standing().kept()).isEmpty();
+    assertThat(standing().problems().get("acl")).contains(function);
+    assertThat(cache.peek(Key.of("sql/acl/1")).join().value().toUtf8()).contains("alice");
+  }
 }

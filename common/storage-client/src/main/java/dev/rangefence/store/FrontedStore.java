@@ -30,7 +30,7 @@ public interface FrontedStore extends AutoCloseable {
   /**
    * @param generation {@link #NO_GENERATION}, or a number of at least 2^62 that never comes back
    * @param kept the names of the tables whose values may be kept in it
-   * @param problems for each other name, why not
+   * @param problems for each other name, why not. A kept one is among them while its misses fail.
    * @param age how much of its term had passed when it was asked for, at most (F14)
    */
   record Standing(long generation, Set<String> kept, Map<String, String> problems, Duration age) {
