@@ -59,7 +59,12 @@ class FrontIT {
       Eventually.passes(() ->
           assertThat(metrics(server)).containsPattern("front_in_memory\\{.*table=\"t\".*} 0"));
 
+      cli.run("front", "alter", "t").fails(Exit.USAGE, "--columns");
+      cli.ok("front", "alter", "t", "--columns", "\"a,b\"");
+      assertThat(cli.ok("get", "sql/t/7").out()).contains("[{\"a,b\":\"x\"}]");
+
       cli.ok("front", "remove", "t");
+      cli.ok("front", "uninstall");
       assertThat(cli.ok("front", "status").out()).contains("no table is fronted");
       cli.run("get", "sql/t/7").fails(Exit.REFUSED, "no table is fronted");
     }

@@ -155,10 +155,7 @@ declare
 begin
   if tg_tag = 'REINDEX' then return; end if; -- It changes no shape, and trip() could not suspend.
   if to_regnamespace('rangefence_front') is null and starts_with(tg_tag, 'DROP') then
-    -- The state is gone, so no lease is given. "front remove" has outwaited the others already.
-    if current_setting('rangefence_front.suspended', true) is distinct from 'on' then
-      perform nap() from generate_series(1, naps());
-    end if;
+    perform nap() from generate_series(1, naps()); -- The state is gone, so no further lease is given.
     perform uninstall();
     return;
   end if;

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CommandsTest extends Stage {
   @Test
-  void removeLeavesTheDatabaseAsItWas() throws Exception {
-    admin.remove("acl");
+  void uninstallLeavesTheDatabaseAsItWas() throws Exception {
+    removeAndUninstall("acl");
     owner.run(
         """
         create table parts(id int) partition by list (id);
@@ -30,7 +30,7 @@ final class CommandsTest extends Stage {
 
     superuser.run(Schemas.guardFor("owner"));
     assertThat(admin.status().tables()).isEmpty();
-    admin.remove("acl");
+    admin.uninstall();
     assertThat(dumped()).isEqualTo(before);
 
     superuser.run(Schemas.guardFor("owner"));
@@ -42,8 +42,64 @@ final class CommandsTest extends Stage {
     assertThat(admin.status().tables())
         .extracting(FrontAdmin.Table::key)
         .containsExactly("sql/by_grantee/grantee");
-    admin.remove("by_grantee");
+    removeAndUninstall("by_grantee");
     assertThat(dumped()).isEqualTo(before);
+  }
+
+  @Test
+  void theSetUpOutlivesTheLastNameAndNoneIsUninstalled() throws Exception {
+    assertThatThrownBy(admin::uninstall).hasMessageContaining("first remove acl");
+    admin.remove("acl");
+    assertThatThrownBy(() -> admin.remove("acl")).hasMessageContaining("under the name 'acl'");
+    addAcl();
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  @Test
+  void readsGoOnWhileANameGetsOtherColumnsAndNoOldValueOutlivesThat() throws Exception {
+    long generation = standing().generation();
+    owner.run("begin; select rangefence_front.alter_name('acl', value_columns => '{note}')");
+    assertThat(standing().generation()).isZero();
+    assertThat(read("acl/1")).contains("alice");
+    owner.run("commit");
+    assertThat(read("acl/1")).isEqualTo("[{\"note\":null}]");
+
+    reopen();
+    assertThat(standing().generation()).isNotZero().isNotEqualTo(generation);
+    assertThat(write(owner, "update grants set note = 'x' where securable = 1"))
+        .containsExactly("acl/1");
+  }
+
+  @Test
+  void aNameFollowsItsRenamedTableAndKeyAndStaysPaused() throws Exception {
+    admin.pause("acl");
+    owner.run("alter table grants rename securable to id; alter table grants rename to rights");
+    admin.alter("acl", "rights", List.of("ID"), null);
+    assertThat(read("acl/1")).isEqualTo("[{\"grantee\":\"alice\",\"privilege\":\"read\"}]");
+    assertThat(standing().problems()).containsEntry("acl", "it is paused");
+  }
+
+  @Test
+  void aNameMovesToAnotherTableWhoseWritesThenDropItsKeys() throws Exception {
+    owner.run("create table rights as select 1 securable, 'eve' grantee, 'all' privilege");
+    read("acl/1");
+    admin.alter("acl", "rights", null, null);
+    reopen();
+    assertThat(read("acl/1")).contains("eve");
+    assertThat(write(owner, "delete from grants where securable = 2; delete from rights"))
+        .containsExactly("acl/1");
+  }
+
+  @Test
+  void anAlterThatIsRefusedChangesNothing() {
+    long generation = standing().generation();
+    assertThatThrownBy(() -> admin.alter("acl", null, null, List.of("nothing")))
+        .hasMessageContaining("no column nothing");
+    assertThatThrownBy(() -> admin.alter("other", null, null, List.of("note")))
+        .hasMessageContaining("under the name 'other'");
+    assertThat(standing().generation()).isEqualTo(generation);
+    assertThat(read("acl/1")).contains("alice");
   }
 
   private String dumped() throws IOException {

@@ -97,7 +97,12 @@ final class ComparedTable implements AutoCloseable {
 
   void frontAgain() throws SQLException {
     command(admin -> admin.remove("t"));
+    command(FrontAdmin::uninstall);
     front();
+  }
+
+  void alter() {
+    command(admin -> admin.alter("t", schema + "." + name, by, List.of(value)));
   }
 
   void command(Consumer<FrontAdmin> command) {

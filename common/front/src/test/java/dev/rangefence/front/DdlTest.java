@@ -180,8 +180,9 @@ final class DdlTest extends Stage {
   }
 
   @Test
-  void otherDdlDoesNotDeadlockWithTheLastRemove() throws Exception {
-    runOtherDdlBeside(() -> CompletableFuture.runAsync(() -> admin.remove("acl")));
+  void otherDdlDoesNotDeadlockWithUninstall() throws Exception {
+    admin.remove("acl");
+    runOtherDdlBeside(() -> CompletableFuture.runAsync(admin::uninstall));
   }
 
   private void runOtherDdlBeside(Supplier<CompletableFuture<Void>> command) throws SQLException {
@@ -505,6 +506,7 @@ final class DdlTest extends Stage {
   void aLeaseSurveysTheTablesOnlyIfTheirRowsInTheCatalogHaveChanged() throws Exception {
     admin.add("again", "grants", List.of("grantee"), List.of("note"));
     owner.run("alter table grants rename to former; create unlogged sequence surveys");
+    superuser.run("set check_function_bodies = off");
     rewrite("survey", "begin", "begin perform nextval('public.surveys');");
     assertThat(standing().problems().get("acl")).contains("no table");
     String surveys = "select last_value from surveys";

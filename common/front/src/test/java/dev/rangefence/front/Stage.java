@@ -118,6 +118,11 @@ abstract class Stage implements FrontedStore.Owners {
     admin.add("acl", "grants", List.of("securable"), List.of("grantee", "privilege"));
   }
 
+  final void removeAndUninstall(String lastName) {
+    admin.remove(lastName);
+    admin.uninstall();
+  }
+
   /** Fronts the columns that the table has now, or its key's if there is no such table. */
   final void addAllColumns(String name, String table, List<String> by) throws SQLException {
     String columns =

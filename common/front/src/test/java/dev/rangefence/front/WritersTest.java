@@ -128,7 +128,8 @@ final class WritersTest extends Stage {
   @ValueSource(
       strings = {
         "alter table grants alter privilege type varchar",
-        "alter table grants rename privilege to former; alter table grants rename note to privilege",
+        "alter table grants rename privilege to former; alter table grants rename note to"
+            + " privilege",
         "alter table grants drop privilege; alter table grants add privilege text"
       })
   void aSessionThatHasComparedAColumnFollowsItsMigration(String ddl) throws Exception {
@@ -145,7 +146,8 @@ final class WritersTest extends Stage {
     rewrite("sleep_before", "pg_sleep(0.2)", "pg_sleep(3600)");
     relay.run("set statement_timeout = 0");
     superuser.run("select pg_advisory_lock(9)");
-    CompletableFuture<Void> turned = begin(relay, "select rangefence_front.turn(77, '{}', '{}', 0)");
+    CompletableFuture<Void> turned =
+        begin(relay, "select rangefence_front.turn(77, '{}', '{}', 0)");
     await("pg_sequence_last_value('rangefence_front.asleep') <> 0");
     CompletableFuture<Void> rung =
         begin(
@@ -243,7 +245,7 @@ final class WritersTest extends Stage {
 
   @Test
   void aRelayOfAnEarlierSchemaDoesNothing() throws Exception {
-    admin.remove("acl");
+    removeAndUninstall("acl");
     superuser.run(Schemas.guardFor("owner"));
     addAcl();
     assertThatThrownBy(rounds::turn).hasMessageContaining("is not the relay");
