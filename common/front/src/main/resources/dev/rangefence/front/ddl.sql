@@ -163,10 +163,11 @@ begin
   if (select bool_and(schema_name is not distinct from 'pg_temp') from pg_event_trigger_ddl_commands()) then
     return;
   end if;
-  -- A change to a schema, an extension or a table's type reaches tables that the command does not name.
+  -- A change to a schema, an extension, an enum or a table's type reaches tables that the command does not name.
   if not exists (select from pg_event_trigger_ddl_commands()
       where schema_name in ('rangefence_front', 'rangefence_guard')
-        or starts_with(command_tag, 'ALTER') and object_type ~ '^(schema|extension|composite type)') then
+        or starts_with(command_tag, 'ALTER') and object_type ~ '^(schema|extension|composite type)'
+        or command_tag = 'ALTER TYPE' and object_type = 'type') then
     relations := array(
       select objid from pg_event_trigger_ddl_commands() where classid = 'pg_class'::regclass
       union

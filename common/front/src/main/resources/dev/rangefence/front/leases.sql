@@ -77,6 +77,7 @@ language plpgsql stable set enable_seqscan = off set jit = off as $$
 begin
   return (select sha256(string_agg(xidsend(xmin), '')) from (
     select xmin from pg_namespace
+    union all select xmin from pg_enum
     union all select xmin from pg_proc where proname >= 'changed_' and proname < 'changed`'
     union all select xmin from pg_proc where proname >= 'definition_' and proname < 'definition`'
     union all select xmin from pg_class where oid = any (parts)

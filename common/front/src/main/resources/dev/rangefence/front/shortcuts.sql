@@ -54,10 +54,10 @@ begin
       string_agg('?::text[]', ', '), string_agg('p' || n, ', ' order by n),
       (select string_agg(case
           when atttypid = 'int8'::regtype then format('t.%I::text', attname)
-          when is_big(atttypid) or typtype = 'd' then value_expression(attname)
-          else format('t.%I', attname) end, ', ' order by v.n)
+          when spelling_of(atttypid) = 'plain' then format('t.%I', attname)
+          else format('%s as %I', value_expression(attname, spelling_of(atttypid)), attname) end, ', ' order by v.n)
         from unnest(f.value_columns) with ordinality v(wanted_column, n)
-        join pg_attribute on attrelid = part.oid and attname = wanted_column join pg_type y on y.oid = atttypid),
+        join pg_attribute on attrelid = part.oid and attname = wanted_column),
       table_of(f), string_agg(format('t.%I = k.p%s::%s', key_column, n, kinds[n]), ' and '))
     into query from unnest(f.key_columns) with ordinality u(key_column, n);
   return next;

@@ -178,7 +178,8 @@ final class CommandsTest extends Stage {
           create table t(id numeric)                                            | is no integer, uuid
           create table t(id char(3))                                            | is no integer, uuid
           create table t(other int)                                             | no column id
-          create type e as enum ('a'); create table t(id int, v e[])            | not a plain built-in type
+          create domain d as money; create table t(id int, v d[])               | not a plain built-in type
+          create type pg_temp.e as enum ('a'); create table t(id int, v e)      | not a plain built-in type
           create table t(id int, v regclass)                                    | not a plain built-in type
           create view t as select 1 id                                          | not an ordinary table
           create table p(id int); create table t() inherits (p)                 | inherits
