@@ -52,6 +52,12 @@ class FrontIT {
       cli.run("front", "status", "--front", database.url() + "&password=x")
           .fails(Exit.USAGE, "PGPASSWORD");
 
+      database.psql("insert into t values (8)");
+      Eventually.passes(() ->
+          assertThat(metrics(server) + metrics(cluster.node("cache-2")))
+              .containsPattern("rangefence_front_misses_total\\{.*table=\"t\".*} [1-9]")
+              .containsPattern("rangefence_front_commit_wait_seconds_bucket\\{.*} [1-9]"));
+
       cli.ok("front", "pause", "t");
       Eventually.passes(() ->
           assertThat(server.problems())
