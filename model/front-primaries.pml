@@ -4,10 +4,18 @@
  * Both servers keep their sessions with the former primary, which may answer at any time, as one does that
  * thaws. A canvass that begins after the promotion fails. Each time is kept as its age in ticks, and a
  * term is shorter than the closing that holds back the successor's first commit (F8).
+ *
+ * With DISTANT, the successor answers every login too late. A glance over the kept session takes a tick.
  */
 #define TERM 2
 #define OLD (TERM + 1)
 #define older(age) age = (age < OLD -> age + 1 : OLD)
+
+#if defined(DISTANT) && !defined(BUG_NO_GLANCE)
+#define glimpsed (sincePromotion > 1)
+#else
+#define glimpsed false
+#endif
 
 bool promoted, committed;
 byte sincePromotion;
@@ -61,6 +69,8 @@ end:
 #endif
 #ifdef BUG_OPEN_SESSION_IS_ASKED
         sole = true;
+#elif defined(DISTANT)
+        sole = !glimpsed;
 #else
         sole = !promoted;
 #endif
@@ -84,13 +94,17 @@ active proctype reader() {
   bool stale;
 end:
   do
+#ifdef BUG_LEASE_OUTLIVES_A_GLANCE
   :: atomic { leaseAge[0] <= TERM -> assert(!committed) }
+#else
+  :: atomic { leaseAge[0] <= TERM && !glimpsed -> assert(!committed) }
+#endif
   :: stale = committed;
      atomic {
 #ifdef BUG_MISS_NEEDS_NO_PROOF
        assert(!stale);
 #else
-       assert(proofAge[0] > TERM || !stale);
+       assert(proofAge[0] > TERM || glimpsed || !stale);
 #endif
        stale = false
      }
