@@ -75,7 +75,8 @@ final class Readers implements AutoCloseable {
   }
 
   CompletableFuture<Filled> fill(Key key, boolean probed) {
-    return add(List.of(key), probed).thenApply(List::getFirst);
+    boolean mayBeKept = probed && key.length() <= Fronted.MAX_KEPT_KEY_BYTES;
+    return add(List.of(key), mayBeKept).thenApply(List::getFirst);
   }
 
   CompletableFuture<List<Bytes>> readTogether(List<Key> keys) {
@@ -90,9 +91,7 @@ final class Readers implements AutoCloseable {
   private CompletableFuture<List<Filled>> add(List<Key> keys, boolean probed) {
     if (!keys.stream().allMatch(Readers::isText)) {
       return CompletableFuture.failedFuture(
-          unreadable(
-              "the key of a fronted table is text in UTF-8, of up to %d bytes"
-                  .formatted(Fronted.MAX_KEY_BYTES)));
+          unreadable("the key of a fronted table is text in UTF-8"));
     }
     List<String> texts =
         keys.stream().map(key -> key.toUtf8().substring(Fronted.PREFIX.length())).toList();
@@ -104,9 +103,7 @@ final class Readers implements AutoCloseable {
   }
 
   private static boolean isText(Key key) {
-    return key.length() <= Fronted.MAX_KEY_BYTES
-        && key.toUtf8().indexOf(0) < 0
-        && Key.of(key.toUtf8()).equals(key);
+    return key.toUtf8().indexOf(0) < 0 && Key.of(key.toUtf8()).equals(key);
   }
 
   private synchronized void enqueue(Read read) {

@@ -154,16 +154,19 @@ final class CommandsTest extends Stage {
   }
 
   @Test
-  void theLongestKeyIsDroppedAndALongerOneCannotBeRead() throws Exception {
+  void theLongestKeyThatIsKeptIsDroppedAndALongerOneIsNeverKept() throws Exception {
     admin.add("n", "grants", List.of("grantee"), List.of("securable"));
     reopen();
-    String longest = "x".repeat(Fronted.MAX_KEY_BYTES - "sql/n/".length());
+    String longest = "x".repeat(Fronted.MAX_KEPT_KEY_BYTES - "sql/n/".length());
     assertThat(
             write(
                 owner, "insert into grants values (null, '%s'), (null, '%<sx')".formatted(longest)))
         .containsExactly("n/" + longest);
     assertThat(read("n/" + longest)).isEqualTo("[{\"securable\":null}]");
-    assertThatThrownBy(() -> read("n/x" + longest)).hasMessageContaining("up to 512 bytes");
+    assertThat(fill("n/" + longest).generation()).isNotZero();
+    assertThat(read("n/x" + longest)).isEqualTo("[{\"securable\":null}]");
+    assertThat(fill("n/x" + longest).generation()).isZero();
+    assertThat(read("n/" + "x".repeat(4090))).isEqualTo("[]");
     assertThatThrownBy(() -> read("n/\0")).hasMessageContaining("text in UTF-8");
     assertThatThrownBy(() -> read("none/1")).hasMessageContaining("under the name 'none'");
     assertThatThrownBy(() -> read("")).hasMessageContaining("under the name ''");
