@@ -30,7 +30,23 @@ In real time, a hundred lease loops in one process made 10.7, 10.3 and 10.1 logi
 | A successor with no free connection passed for no primary, and reads were stale with no end. | A refusal by a running server now fails the canvass, unless the host can be asked in another way. |
 | A lone primary with no free connection failed every read. | Each host's last login is kept. Asking over it would prove nothing about a name that moves, and "our server is full too" is likely at both ends of a fail-over. But a request to cancel takes a new connection and no login, so if it reaches the kept session, the name still leads there. |
 | A standby whose transactions are serializable by default refused the question, so a drill's host never counted as a standby again. | The session sets read committed. |
-| With 300 ms each way to the successor, reads were stale for 1.9 s. | Stated as an assumption. A slow host looks like a dead one until it answers, and a dead standby must not stop reads. |
+| With 300 ms each way to the successor, reads were stale for 1.9 s. | Stated as an assumption at first, and fixed since: see below. |
+
+## A distant successor
+
+A login and its question take five round trips, or 3 s at that distance, and the successor's first commit waits only 2.3 s. Even once a server had the answer, it only stopped renewing, so its lease ran for up to 1.8 s more.
+
+| Option | |
+|---|---|
+| Count a lease from the oldest word of any host that answers at all | A standby that falls silent would then fail all reads until its login had timed out, and one 300 ms away would leave no lease long enough to use. |
+| Leave a query waiting at each standby until it is promoted | The news takes half a round trip. But each server has a statement running there for good, which conflicts with recovery unless it commits in a loop. Not built. |
+| Have the successor's closing wait for locks that the servers hold there | It still ends in a timeout, for a server that is cut off, and every failover's first commit may wait for it. Not built. |
+| **Ask over the kept session at each renewal, and let a rival void the running lease** | Chosen. It needs no new connection and no new object in the database. |
+
+The news now takes at most one and a half round trips, the next tick of the lease 0.1 s, and a paused client's copies 0.5 s. So the bound is a round trip of about 1.1 s, where a whole login had to fit into half a second.
+With 300 ms each way, real processes were stale until 0.41 s after the revocation before the change (1.9 s in the first report), and not at all after it. That is one run each.
+
+It is still a bound on time, and no design can do without one: a successor that nobody can reach looks like a standby that has died. `FormerPrimariesTest` keeps that case as expected to fail, and the promises state it.
 
 ## What stays
 
