@@ -36,7 +36,11 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [TLS records through the loop's own buffers](tls-records.md) | Not shipped |
 | [A server warms up before it takes ranges](warming-up.md) | Shipped |
 | [A client warms up in `ready()`](warming-a-client-up.md) | Shipped |
-| [A cold cluster, and the JDK's ahead-of-time cache](a-cold-cluster.md) | Not shipped |
+| [A cold cluster, and the JDK's ahead-of-time cache](a-cold-cluster.md) | Partly shipped |
+| [The ordinary tail](the-ordinary-tail.md) | Partly shipped |
+| [Large values without a copy](large-values-without-a-copy.md) | Shipped |
+| [How many serving threads](how-many-serving-threads.md) | Shipped |
+| [A cold path has no hot spot](a-cold-path-has-no-hot-spot.md) | Record |
 | [Removing the rehearsal and the shortcuts by slice](what-the-cache-server-lost.md) | Not shipped |
 | [Keep bulk work away from hits](bulk-work-beside-hits.md) | Not shipped |
 | [What an idle cluster burns](an-idle-cluster.md) | Not shipped |
@@ -77,6 +81,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 |---|---|
 | [Lease a listing under its prefix's hash](leased-listings.md) | Shipped |
 | [Listing from memory while the tag is written](listing-from-memory.md) | Shipped |
+| [Listing hits on any loop](listing-hits-on-any-loop.md) | Shipped |
 | [A check through nested groups](a-check-through-nested-groups.md) | Shipped |
 | [Dropping a large table](dropping-a-large-table.md) | Not shipped |
 | [Batches: claims in arrival order](claims-for-batches.md) | Shipped |
@@ -119,6 +124,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
 | [A stall that lasts](a-stall-that-lasts.md) | Partly outdated |
 | [A flood that fills every window at once](a-flood-that-fills-every-window.md) | Shipped |
+| [A flood of refusals](a-flood-of-refusals.md) | Not shipped |
 
 ## Ownership and moves
 
@@ -233,6 +239,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A hot key during a dump, and what one database carries](a-hot-key-during-a-dump.md) | Not shipped |
 | [Fronting a team's existing tables](fronting-tables.md) | Shipped |
 | [Rounds for fronted commits](rounds-for-fronted-commits.md) | Shipped |
+| [Making fronting cheap for the database](cheap-fronting.md) | Shipped |
 | [Comparing fronted reads with SQL, by seed](comparing-fronted-reads-with-sql.md) | Shipped |
 | [Proofs that a fronted database cannot forge](fronting-proofs.md) | Shipped |
 | [Never choose a primary](never-choose-a-primary.md) | Shipped |
@@ -361,3 +368,4 @@ These designs were built or begun, and left out.
 | Direct writes to the log | 3db8a614 | [what-a-write-costs-beside-the-floor](what-a-write-costs-beside-the-floor.md) |
 | Expanding values outside the lock, never measured | 68df83ca | [compression-as-a-switch](compression-as-a-switch.md) |
 | Keeping links through a stall | cb6b6eb8 | [what-a-backup-read-costs](what-a-backup-read-costs.md) |
+| Large frames in turns, polling within a fan-out, and a log of long turns | 501d1f1a, 57766d7e, 6fd13189 | [the-ordinary-tail](the-ordinary-tail.md) |
