@@ -35,7 +35,7 @@ No mechanism got the 30 minutes of runs that we meant to give it before the last
 
 | Mechanism | Found | Since |
 |---|---|---|
-| Fresh logins | Stale reads with no end beside a full successor, and for 1.9 s beside a distant one. Two outages | The distant host is open. The others are fixed |
+| Fresh logins | Stale reads with no end beside a full successor, and for 1.9 s beside a distant one. Two outages | Fixed |
 | Roll calls | A late grant on an absent key. Distant writers slowed all others. A dead client's queue stalled a loop for 0.6 s | Fixed, but for the delay of deletes and conditional writes |
 | Exports | A null version brought a deleted grant back. A frozen server kept its snapshot for good | Fixed |
 | The renaming script | It changed one string, and broke a scenario | Fixed |

@@ -44,7 +44,7 @@ A login and its question take five round trips, or 3 s at that distance, and the
 | **Ask over the kept session at each renewal, and let a rival void the running lease** | Chosen. It needs no new connection and no new object in the database. |
 
 The news now takes at most one and a half round trips, the next tick of the lease 0.1 s, and a paused client's copies 0.5 s. So the bound is a round trip of about 1.1 s, where a whole login had to fit into half a second.
-With 300 ms each way, real processes were stale until 0.41 s after the revocation before the change (1.9 s in the first report), and not at all after it. That is one run each.
+With 300 ms each way, real processes were stale until 0.41 s after the revocation before the change (1.9 s in the first report), and not at all after it. That is one run each. On the merged tree, the first report's script found no stale read with 150, 300 and 450 ms each way, in one run each.
 
 It is still a bound on time, and no design can do without one: a successor that nobody can reach looks like a standby that has died. `FormerPrimariesTest` keeps that case as expected to fail, and the promises state it.
 

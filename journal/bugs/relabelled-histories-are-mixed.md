@@ -37,7 +37,7 @@ The cost: a group that went back to before it gave a tablet away can be left out
 
 An independent review found that a group with no leader was not compared. An operator who gave it up went on with an earlier copy of its keys, and no loss was listed for them.
 Its replicas are now asked for what they have applied. One may only lag behind a move, so it counts only if its copy arrived later than the one that would be served. A replica that never answers counts as a disk that is gone.
-On real processes, three nodes went back to before three others took all keys. `recover --without-missing` exited with 3 both with one of the later nodes and with all, and the later history was served once the earlier nodes were stopped. The lone node showed a later copy for only one of its three groups: a replica that has restarted with no leader shows just what it had stored. That was one run, by the author. The independent test only read this change.
+On real processes, three nodes went back to before three others took all keys. `recover --without-missing` exited with 3 both with one of the later nodes and with all, and the later history was served once the earlier nodes were stopped. The lone node showed a later copy for only one of its three groups: a replica that has restarted with no leader shows just what it had stored. That was one run by the author, and a second of the same script on the merged tree. The independent test only read this change.
 The review also found that nothing said which group to keep. The refusal now names the one that got the keys later.
 
 ## Tests
