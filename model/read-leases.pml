@@ -12,6 +12,7 @@
  *
  * With PAGES the copy is a page of a listing (R7). Writes of two keys under its prefix can overlap.
  * The page is read on one loop and granted on another, and anything can happen in between.
+ * With READY, any loop also answers with that page, at any time at which its offer stands.
  *
  * Each BUG_ name breaks one rule, and `check` requires that the assertion then fails.
  */
@@ -97,6 +98,12 @@ end:
 #define offerStands (offered && phase == Serving)                 /* R7, L6 */
 #endif
 
+#ifdef BUG_READY_PAGE_OUTLASTS_ITS_OFFER
+#define isReady found
+#else
+#define isReady (found && offerStands)                            /* R7 */
+#endif
+
 #define roomToReply (len(toClient) + withheld < 3)
 
 inline sendWithheld() {
@@ -158,6 +165,9 @@ end:
        :: else -> reply(Plain, page)
        fi;
        dropPage() }
+#ifdef READY
+  :: d_step { isReady && ownLeaseLeft > 0 -> assert(page == stored) }
+#endif
 #else
   :: d_step { toOwner ? [Read, _] && roomToReply -> toOwner ? _, _;
        if

@@ -33,7 +33,7 @@ public final class PageValue {
     int common = prefix.asKey().length();
     int bytes = 1;
     for (Reply.ListedKey row : rows) {
-      bytes += ROW_BYTES + row.key().length() - common;
+      bytes += bytesOfRow(prefix, row.key());
     }
     ByteBuffer page = ByteBuffer.allocate(bytes).put((byte) (more ? 1 : 0));
     for (Reply.ListedKey row : rows) {
@@ -42,6 +42,11 @@ public final class PageValue {
       page.put(Raw.array(row.key()), common, length);
     }
     return Bytes.wrap(page.array());
+  }
+
+  /** What one key adds to the length of a page. */
+  public static int bytesOfRow(Prefix prefix, Key key) {
+    return ROW_BYTES + key.length() - prefix.asKey().length();
   }
 
   /**

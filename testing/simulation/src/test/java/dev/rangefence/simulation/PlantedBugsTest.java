@@ -248,6 +248,12 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withAReadyPageThatOutlastsItsOfferAClientReadsAStalePage() {
+    assertCaughtInPages(
+        new Mutant("cache.keys.listings.ReadyPage", "isCurrent", Mutant::returnTrue));
+  }
+
+  @Test
   void withAStateThatReturnsTakenForUnbrokenAReadIsTorn() {
     assertCaughtInPages(new Mutant("client.copies.PageNames", "mayReturn", Mutant::returnFalse));
   }

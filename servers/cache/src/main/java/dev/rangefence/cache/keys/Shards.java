@@ -14,6 +14,8 @@ import dev.rangefence.cache.keys.fronted.Fronting;
 import dev.rangefence.cache.keys.handover.Arrival;
 import dev.rangefence.cache.keys.handover.Hint;
 import dev.rangefence.cache.keys.listings.ListingMemory;
+import dev.rangefence.cache.keys.listings.Listings;
+import dev.rangefence.cache.keys.listings.ReadyPage;
 import dev.rangefence.cache.keys.reads.KeySet;
 import dev.rangefence.cache.keys.writes.Presence;
 import dev.rangefence.cache.keys.writes.StorableWrites;
@@ -46,6 +48,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way in to the shards, from any thread. It takes each request to its key's loop, and sheds
@@ -118,6 +121,11 @@ public final class Shards {
     Shard shard = shards.get(numberOf(key.position()));
     return CompletableFuture.completedFuture(key)
         .thenComposeAsync(shard.fronted()::drop, shard.loop());
+  }
+
+  /** As {@link Listings#ready}. */
+  public @Nullable ReadyPage readyPage(PageRequest request) {
+    return shards.get(numberOf(request.prefix().position())).listings().ready(request);
   }
 
   /** Answers with a page that is current at some moment after this call. */

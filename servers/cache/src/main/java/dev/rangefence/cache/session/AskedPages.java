@@ -1,23 +1,26 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.PageReader;
+import dev.rangefence.cache.keys.listings.Listings;
+import dev.rangefence.cache.keys.listings.ReadyPage;
 import dev.rangefence.cache.session.ReadCall.Miss;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Version;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.PageValue;
-import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Stored;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of a read that stand for pages. Only its prefix's loop can read a page, so each goes the
- * way of a miss, and comes back as a value with its digest for a version (R7).
+ * The keys of a read that stand for pages. Each is answered as a value, with its digest for a
+ * version (R7). Only its prefix's loop can read a page, so one that is not {@linkplain ReadyPage
+ * ready} goes the way of a miss.
  */
 final class AskedPages {
   static final AskedPages NONE = new AskedPages(0, false, 0);
@@ -49,10 +52,13 @@ final class AskedPages {
     return index < byIndex.length && byIndex[index] != null;
   }
 
-  private static List<Reply.ListedKey> rowsOf(KeyPage page) {
-    return page.entries().stream()
-        .map(row -> new Reply.ListedKey(row.key(), row.version()))
-        .toList();
+  /** Null unless a page is asked for at {@code index}, and this loop may answer with it. */
+  @Nullable ReadyPage ready(int index, Shards shards) {
+    return isAt(index) ? shards.readyPage(Objects.requireNonNull(byIndex[index])) : null;
+  }
+
+  Version versionOf(Bytes page) {
+    return PageValue.digest(page, secret);
   }
 
   void list(int index, ClientSession session, Miss miss) {
@@ -89,8 +95,8 @@ final class AskedPages {
 
               @Override
               public void found(KeyPage page, long sinceNanos) {
-                Bytes value = PageValue.of(request.prefix(), rowsOf(page), page.more());
-                miss.found(new Stored(PageValue.digest(value, secret), value), sinceNanos);
+                Bytes value = Listings.valueOf(request.prefix(), page);
+                miss.found(new Stored(versionOf(value), value), sinceNanos);
               }
 
               @Override

@@ -3,6 +3,7 @@ package dev.rangefence.cache.session;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Reader;
+import dev.rangefence.cache.keys.listings.ReadyPage;
 import dev.rangefence.cache.keys.reads.Ages;
 import dev.rangefence.cache.keys.reads.Hits;
 import dev.rangefence.cache.memory.Entries;
@@ -198,6 +199,7 @@ final class ReadCall {
     }
     BitSet misses = new BitSet();
     int missCount = 0;
+    int pageCount = 0;
     long instantNanos = shared.clock().nanos();
     Grants grants = new Grants(session, request, startNanos);
     grants.warrant(keys, instantNanos);
@@ -208,8 +210,12 @@ final class ReadCall {
         long place = pages.isAt(index) ? Entries.NOWHERE : hits.locate(keys, index);
         long sinceNanos =
             place == Entries.NOWHERE ? 0 : hits.sinceNanos(keys.position(index), place);
-        // S3: an entry that another loop made after the frame's instant goes the way of a miss.
-        if (place == Entries.NOWHERE || sinceNanos - instantNanos > 0) {
+        ReadyPage page = pages.ready(index, session.shards());
+        // S3: what another loop made after the frame's instant goes the way of a miss.
+        if (page != null && page.sinceNanos() - instantNanos <= 0) {
+          bytes += answerPage(answers, keys, index, page, grants, instantNanos);
+          pageCount++;
+        } else if (place == Entries.NOWHERE || sinceNanos - instantNanos > 0) {
           misses.set(index);
           missCount++;
         } else {
@@ -235,25 +241,49 @@ final class ReadCall {
           misses.set(answers.index(row));
         }
       } else if (answers.size() > 0) {
-        shared.counters().add(Count.HITS, answers.size());
-        long spacingNanos = SCRATCH.get().spacing().nanos(shared.clock(), instantNanos);
-        Reply frame =
-            reply(
-                answers,
-                true,
-                leaseNanosLeft,
-                Trace.withSpacing(promptTrace(), spacingNanos),
-                grants.warrantyNanos(answers, keys, leaseNanosLeft));
-        if (bytes < SPLICED_FRAME_BYTES) {
-          link.send(call, frame);
-        } else {
-          link.send(call, frame, SCRATCH.get().splices());
-        }
+        shared.counters().add(Count.HITS, answers.size() - pageCount);
+        shared.counters().add(Count.LISTING_HITS, pageCount);
+        // A warranty on a prefix would hold back no write under it.
+        int warrantyNanos = pageCount > 0 ? 0 : grants.warrantyNanos(answers, keys, leaseNanosLeft);
+        sendHits(answers, bytes, instantNanos, leaseNanosLeft, warrantyNanos);
       }
     }
     if (!misses.isEmpty()) {
       dispatch(keys, misses, mayWait());
     }
+  }
+
+  /** While the values are still pinned. */
+  private void sendHits(
+      AnswerBatch answers, int bytes, long instantNanos, long leaseNanosLeft, int warrantyNanos) {
+    long spacingNanos = SCRATCH.get().spacing().nanos(shared.clock(), instantNanos);
+    long trace = Trace.withSpacing(promptTrace(), spacingNanos);
+    Reply frame = reply(answers, true, leaseNanosLeft, trace, warrantyNanos);
+    if (bytes < SPLICED_FRAME_BYTES) {
+      link.send(call, frame);
+    } else {
+      link.send(call, frame, SCRATCH.get().splices());
+    }
+  }
+
+  /** Returns the page's length, since it is hashed even if it is not sent. */
+  private int answerPage(
+      AnswerBatch answers,
+      AskTable keys,
+      int index,
+      ReadyPage page,
+      Grants grants,
+      long instantNanos) {
+    int length = page.value().length();
+    long version = pages.versionOf(page.value()).value();
+    long ageNanos = Ages.of(instantNanos, page.sinceNanos());
+    boolean leased =
+        keys.wantsLease(index) && grants.leasePage(keys.copyKey(index), page.offerStands());
+    if (!answerWithNoValue(
+        answers, index, keys.heldVersion(index), version, length, leased, ageNanos)) {
+      answers.found(index, leased, ageNanos, version, page.value());
+    }
+    return length;
   }
 
   /** Adds the answer and returns true, unless its value has to be sent. */

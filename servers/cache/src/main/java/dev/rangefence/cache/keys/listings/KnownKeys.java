@@ -7,12 +7,15 @@ import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.store.KeyPage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +23,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stretches of the key order in which one shard knows every key and its version. They don't
  * overlap, and each is learned and evicted whole. A page costs its own length and one search,
- * whatever else its tag holds. One thread only.
+ * whatever else its tag holds. One thread only, but for {@link #ready}.
+ *
+ * <p>A stretch may also hold one {@link ReadyPage} that begins in it, which goes when it does.
  */
 final class KnownKeys {
   /** Bounds the work of one insertion, and what one eviction loses. */
   private static final int MAX_ROWS_PER_STRETCH = 2 * KeyPage.MAX_ENTRIES;
+
+  /** Bounds the work of one eviction. */
+  private static final int MAX_SPARED = 64;
 
   // Heap sizes with 8-byte references, besides the bytes of the keys.
   private static final int ROW_BYTES = 128;
@@ -40,6 +48,7 @@ final class KnownKeys {
 
   private final NavigableMap<SortKey, Stretch> byStart = new TreeMap<>();
   private final SequencedSet<Stretch> leastRecentFirst = new LinkedHashSet<>();
+  private final Map<Key, ReadyPage> readyByPrefix = new ConcurrentHashMap<>();
   private final LongConsumer onResize;
   private long bytes;
 
@@ -80,6 +89,32 @@ final class KnownKeys {
       at = stretch.end;
     } while (at.isBelow(end));
     return new Found(KeyPage.of(rows, request.limit()), end, latest.sinceNanos);
+  }
+
+  /** Takes a page that was {@linkplain #find found} in this turn, unless its stretch has gone. */
+  void keepReady(long tenureId, ReadyPage page) {
+    Stretch stretch = stretchAt(SortKey.at(tenureId, page.prefix()));
+    if (stretch != null) {
+      dropReady(stretch);
+      stretch.ready = page;
+      resize(page.heapBytes());
+      readyByPrefix.put(page.prefix(), page);
+    }
+  }
+
+  /** The page, if it is ready and current. From any thread. */
+  @Nullable ReadyPage ready(PageRequest request) {
+    ReadyPage page = readyByPrefix.get(request.prefix().asKey());
+    return page != null && page.answers(request) ? page : null;
+  }
+
+  private void dropReady(Stretch stretch) {
+    ReadyPage page = stretch.ready;
+    if (page != null) {
+      stretch.ready = null;
+      readyByPrefix.remove(page.prefix(), page);
+      resize(-page.heapBytes());
+    }
   }
 
   /** Takes storage's answer to {@code request}, wherever nothing is known yet. */
@@ -160,8 +195,14 @@ final class KnownKeys {
         .forEach(this::remove);
   }
 
-  /** Drops the stretch that was read longest ago. There must be one. */
+  /**
+   * Drops the stretch that was read longest ago. There must be one. Other loops cannot change that
+   * order, so their reads of a ready page count only now.
+   */
   void evict() {
+    for (int spared = 0; spared < MAX_SPARED && leastRecentFirst.getFirst().takeUse(); spared++) {
+      leastRecentFirst.addLast(leastRecentFirst.getFirst());
+    }
     remove(leastRecentFirst.getFirst());
   }
 
@@ -173,6 +214,7 @@ final class KnownKeys {
   void checkInvariants() {
     SortKey reached = null;
     long counted = 0;
+    Set<ReadyPage> held = new HashSet<>();
     for (Stretch stretch : byStart.values()) {
       Invariant.check(reached == null || !stretch.start.isBelow(reached), "stretches are apart");
       reached = stretch.start;
@@ -183,7 +225,12 @@ final class KnownKeys {
       Invariant.check(!stretch.end.isBelow(reached), "a stretch's keys lie within it");
       reached = stretch.end;
       counted += stretch.bytes();
+      if (stretch.ready != null) {
+        counted += stretch.ready.heapBytes();
+        held.add(stretch.ready);
+      }
     }
+    Invariant.check(held.containsAll(readyByPrefix.values()), "every ready page can be evicted");
     Invariant.check(counted == bytes, "the bytes of known keys are counted");
     Invariant.check(leastRecentFirst.size() == byStart.size(), "every stretch can be evicted");
   }
@@ -200,6 +247,7 @@ final class KnownKeys {
   }
 
   private void remove(Stretch stretch) {
+    dropReady(stretch);
     byStart.remove(stretch.start);
     leastRecentFirst.remove(stretch);
     resize(-stretch.bytes());
@@ -220,6 +268,7 @@ final class KnownKeys {
     final SortKey end;
     final List<KeyPage.Entry> rows;
     long sinceNanos;
+    @Nullable ReadyPage ready;
 
     Stretch(SortKey start, SortKey end, List<KeyPage.Entry> rows, long sinceNanos) {
       this.start = start;
@@ -230,6 +279,10 @@ final class KnownKeys {
 
     Stretch part(SortKey from, SortKey to) {
       return new Stretch(from, to, rows.subList(indexOf(from), indexOf(to)), sinceNanos);
+    }
+
+    boolean takeUse() {
+      return ready != null && ready.takeUse();
     }
 
     /** The number of rows below {@code point}. */

@@ -12,6 +12,7 @@ import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cache.owner.Tenancy;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.cache.stats.Counters;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
@@ -24,6 +25,9 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.PageValue;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Write;
 import java.time.Duration;
@@ -35,6 +39,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,9 +143,48 @@ public final class Listings {
   /** Answers with a page that is {@link #servable}. */
   void answer(PageRequest request, KnownKeys.Found found, PageReader reader) {
     if (!Fronted.hasPrefix(request.prefix().asKey())) { // F11
-      leases.offer(found.end().tenureId(), request, reader);
+      offer(request, found, reader);
     }
     turns.hand(reader, found.page(), found.sinceNanos());
+  }
+
+  /** The server itself takes the offer for a client's short page, even if that client does not. */
+  private void offer(PageRequest request, KnownKeys.Found found, PageReader reader) {
+    long tenureId = found.end().tenureId();
+    boolean keeps =
+        reader.link() != null && ready(request) == null && isShort(request.prefix(), found.page());
+    BooleanSupplier stands = keeps || reader.wantsLease() ? leases.offer(tenureId, request) : null;
+    if (stands != null && reader.wantsLease()) {
+      reader.mayLeaseWhile(stands);
+    }
+    if (stands != null && keeps) {
+      Bytes value = valueOf(request.prefix(), found.page());
+      known.keepReady(tenureId, new ReadyPage(request, value, found.sinceNanos(), stands));
+      keepWithinLimit();
+    }
+  }
+
+  private static boolean isShort(Prefix prefix, KeyPage page) {
+    long bytes = 0;
+    for (KeyPage.Entry row : page.entries()) {
+      bytes += PageValue.bytesOfRow(prefix, row.key());
+    }
+    return bytes < ReadyPage.MAX_BYTES;
+  }
+
+  /** The form in which a page is sent. */
+  public static Bytes valueOf(Prefix prefix, KeyPage page) {
+    List<Reply.ListedKey> rows =
+        page.entries().stream().map(row -> new Reply.ListedKey(row.key(), row.version())).toList();
+    return PageValue.of(prefix, rows, page.more());
+  }
+
+  /**
+   * A page that can be answered on any loop, or null. This is the first half of C1, so the caller
+   * checks the lease afterwards.
+   */
+  public @Nullable ReadyPage ready(PageRequest request) {
+    return known.ready(request);
   }
 
   /** The page as it is in memory, if that may be served now. */

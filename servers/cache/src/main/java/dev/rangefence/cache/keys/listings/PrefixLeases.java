@@ -1,7 +1,6 @@
 package dev.rangefence.cache.keys.listings;
 
 import dev.rangefence.cache.keys.claims.Claims;
-import dev.rangefence.cache.keys.flow.PageReader;
 import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.core.Key;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +53,17 @@ public final class PrefixLeases {
     this.leases = leases;
   }
 
-  /** Makes {@code reader} an offer if it can, for a page that has been found a hit in this turn. */
-  void offer(long tenureId, PageRequest request, PageReader reader) {
+  /**
+   * Makes an offer if it can, for a page that has been found a hit in this turn.
+   *
+   * @return the test of whether it stands
+   */
+  @Nullable BooleanSupplier offer(long tenureId, PageRequest request) {
     Prefix prefix = request.prefix();
-    if (!reader.wantsLease()
-        || request.after() != null
+    if (request.after() != null
         || prefix.asKey().length() > MAX_PREFIX_BYTES
         || claims.anyChangesUnder(tenureId, prefix)) {
-      return;
+      return null;
     }
     long position = prefix.position();
     BitSet offered = lengths[bucketOf(position)];
@@ -71,7 +74,7 @@ public final class PrefixLeases {
     offered.set(prefix.asKey().length());
     int bucket = bucketOf(prefix.asKey().hashCode());
     long recalls = recallCounts.get(bucket);
-    reader.mayLeaseWhile(() -> isUnrecalled(bucket, recalls) && isServedIn(tenureId, position));
+    return () -> isUnrecalled(bucket, recalls) && isServedIn(tenureId, position);
   }
 
   private boolean isUnrecalled(int bucket, long recallsBefore) {
