@@ -25,30 +25,19 @@ bool word;                    /* the operator's command runs, and no node has co
 #define twoCopies ((heard(OLD) & heard(NEW)) != 0)
 #define displaced ((heard(OLD) | heard(NEW)) & has[HEIR])
 
-/* With OWN_KEYS, NEW has keys that OLD never had, as when OLD alone has lost its latest disks. */
-#if defined(OWN_KEYS) || defined(BUG_RELABEL_HIDES_TWO_HISTORIES)
-#define twoHistories false
-#else
-#define twoHistories twoCopies
-#endif
-
 #ifdef BUG_NODES_FORGET_THE_DISPUTE
 #define disputed false
 #else
 #define disputed remembered
 #endif
 
-#ifdef BUG_WORD_MIXES_A_DISPUTE
-#define refused twoHistories
+#ifdef BUG_WORD_DROPS_A_COPY
+#define refused false
 #else
-#define refused (twoHistories || disputed && twoCopies)
+#define refused (twoCopies || displaced)
 #endif
 
-#ifdef BUG_COPY_DROPPED_UNASKED
-#define inDoubt (disputed || unowned)
-#else
 #define inDoubt (disputed || unowned || twoCopies || displaced)
-#endif
 
 #ifdef BUG_EMPTY_TABLET_OUTLASTS_THE_WORD
 #define lapsed false
@@ -74,12 +63,7 @@ end:
   :: d_step {
        rebuilding && !lapsed && !refused && (word || !inDoubt) ->
        if
-       :: twoCopies ->
-          assert(word && !stopped);
-#ifndef OWN_KEYS
-          assert(false);      /* tablet 0 would be of one history, and tablet 1 of the other */
-#endif
-          has[OLD] = has[OLD] & ~has[NEW]
+       :: twoCopies -> assert(false)  /* tablet 0 would be of one history, and tablet 1 of the other */
        :: !twoCopies && unowned -> ordered = unowned
        :: else ->
           assert(word || !stopped && !has[HEIR]);

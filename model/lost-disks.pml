@@ -16,7 +16,7 @@ mtype = { None, Serving, Copying, HandedOver, Incoming };
 
 typedef Copy {
   mtype phase;
-  byte generation, arrival, content;
+  byte generation, content;
   bool sealed;
   byte forward                /* the generation at which it was last sent away */
 }
@@ -36,15 +36,14 @@ bool mustKeep;                /* the group that had the tablet lost nothing */
 #define mayActivate(g) at[g].sealed
 #endif
 
-#ifdef BUG_GENERATION_DECIDES
-#define newer(g) (at[g].generation > at[1 - g].generation || \
-    at[g].generation == at[1 - g].generation && g == 1)
+#ifdef BUG_OLD_COPY_STAYS
+#define refused false
 #else
-#define newer(g) (at[g].arrival > at[1 - g].arrival)
+#define refused (owns(0) && owns(1))
 #endif
 
 inline copy(from, to) {
-  to.phase = from.phase; to.generation = from.generation; to.arrival = from.arrival;
+  to.phase = from.phase; to.generation = from.generation;
   to.content = from.content; to.sealed = from.sealed; to.forward = from.forward
 }
 
@@ -67,8 +66,7 @@ end:
        at[1 - g].content = at[g].content; at[1 - g].sealed = true }
   :: d_step { at[g].phase == HandedOver && arriving(g) && mayActivate(1 - g) ->
        assert(at[1 - g].content != PARTIAL);
-       at[1 - g].phase = Serving; at[1 - g].generation++;
-       at[1 - g].arrival = at[1 - g].generation }
+       at[1 - g].phase = Serving; at[1 - g].generation++ }
   :: d_step { at[g].phase == HandedOver &&
          (at[1 - g].phase != None && at[1 - g].generation > at[g].generation ||
           at[1 - g].forward > at[g].generation) -> at[g].phase = None }
@@ -76,20 +74,15 @@ end:
 }
 
 active proctype Disaster() {
-  d_step { at[0].phase = Serving; at[0].generation = 1; at[0].arrival = 1 };
+  d_step { at[0].phase = Serving; at[0].generation = 1 };
   select (unlucky : 0 .. 1);
   d_step { copy(at[unlucky], older) };
   d_step { lost = true; mustKeep = owns(1 - unlucky); copy(older, at[unlucky]) };
 
   /* Placement, and an operator who agrees to whatever is asked. */
+end:
   d_step {
-    !moving(0) && !moving(1) ->
-#ifndef BUG_OLD_COPY_STAYS
-    if
-    :: owns(0) && owns(1) -> at[(newer(0) -> 1 : 0)].phase = None
-    :: else
-    fi;
-#endif
+    !moving(0) && !moving(1) && !refused ->
 #ifndef BUG_GAP_STAYS
     if
     :: !owns(0) && !owns(1) -> at[(at[1].phase == HandedOver -> 1 : 0)].phase = Serving

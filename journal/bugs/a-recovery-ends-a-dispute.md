@@ -38,5 +38,5 @@ The message is an objection for group 0, so no format changes. `relabel` removes
 
 ## Tests
 
-`RollbackStoriesTest.theDisputeOutlastsTheControllersDisks`, with and without the newer nodes, and `OldPlanStoriesTest.aGroupThatWentBackStopsTheClusterAndKeepsItsTabletUntilAnOperatorHasChosen`.
+`RollbackStoriesTest.theDisputeOutlastsTheControllersDisks`, with and without the newer nodes, and `OldPlanStoriesTest.aGroupThatWentBackStopsTheClusterAndKeepsItsTabletWhateverAnOperatorAgreesTo`.
 `LostDisksStoriesTest` requires that nothing is dropped before the operator's word, and `StorageLossesTest` that the command asks. `consent.pml` fails without each of the three rules.

@@ -10,9 +10,9 @@ Three nodes go back to a snapshot, and three that joined later keep their disks.
 
 The recovery refused to drop a copy only while a node remembered a dispute, and `relabel` clears that memory.
 
-## Fix
+## First fix, in 0.4.1
 
-The recovery now also refuses if some group has nothing but later copies of what other groups have. The others are then a whole history without it, and the operator can choose by moving folders aside.
+The recovery also refused if some group has nothing but later copies of what other groups have. The others are then a whole history without it, and the operator can choose by moving folders aside.
 
 | Option | Why, or why not |
 |---|---|
@@ -20,13 +20,21 @@ The recovery now also refuses if some group has nothing but later copies of what
 | Compare the two copies key by key | Old deletes are forgotten, so a missing key shows nothing |
 | **Look at which groups have the copies** | Chosen. It needs no stored state |
 
-## Cost, and what is left
+## What that left
 
 A group that lost its latest disks cannot be recovered beside a new group that got all its tablets from it, until one of the two is moved aside.
 
-If a newer node has also brought one of the older groups up to date, the new group has keys of its own. That looks just like one history in which two groups lost their latest disks, so the operator's word still mixes them. `RollbackStoriesTest.noRecoveryMixesHistoriesIfAnOlderGroupIsOfTheNewerOne` shows it, and is expected to fail.
-No rule can pass that test and still recover those two groups: the same disks, byte for byte, come from restoring them from an old copy. Refusing both would leave only giving up all their keys, to save the few that the operator is asked about.
+If a newer node has also brought one of the older groups up to date, the new group has keys of its own. That looks just like one history in which two groups lost their latest disks, so the operator's word still mixes them. `RollbackStoriesTest.noRecoveryMixesHistoriesIfAnOlderGroupIsOfTheNewerOne` showed it.
+No rule can pass that test and still recover those two groups: the same disks, byte for byte, come from restoring them from an old copy.
+
+## Second fix, in 0.5.0
+
+A recovery now refuses both cases. It never goes on while a position has two copies, and it names the groups and their nodes. At first we had judged that too dear. But a mixture can undo a revocation in silence, and a refusal deletes nothing.
+
+The choice between copies is gone, with its order on the wire and two of the models' variants. Groups still apply that entry from stored logs, and still record when a tablet arrived, since that is part of their format.
+
+The cost: a group that went back to before it gave a tablet away can be left out only with its nodes, and so with every group on them. If the two groups share nodes, as all do in a cluster of three, only a backup helps.
 
 ## Tests
 
-`RollbackStoriesTest.noRecoveryMixesHistoriesThatWereBothRelabelled`, and `consent.pml`.
+`RollbackStoriesTest.noRecoveryMixesHistoriesThatWereBothRelabelled` and the test after it. `LostDisksStoriesTest` shows the refusal and the way out. `consent.pml` has the planted bug `BUG_WORD_DROPS_A_COPY`.

@@ -22,7 +22,7 @@ final class StorageLosses {
   private final boolean withoutMissing;
   private final BooleanSupplier agrees;
   private final Set<String> printed = new LinkedHashSet<>();
-  private final Set<String> accepted = new LinkedHashSet<>();
+  private boolean disputeAccepted;
   private List<Interval> agreed = List.of();
   private List<Interval> givenUp = List.of();
   private final Standstill standstill = new Standstill();
@@ -49,7 +49,7 @@ final class StorageLosses {
   }
 
   boolean hasAsked() {
-    return !agreed.isEmpty() || !accepted.isEmpty();
+    return !agreed.isEmpty() || disputeAccepted;
   }
 
   boolean settle(Reconciliation state) {
@@ -57,7 +57,7 @@ final class StorageLosses {
     boolean inDoubt = !state.doubts().isEmpty();
     boolean lasting = standstill.hasLasted(state, System.nanoTime());
     if (state.isStuck() && (!inDoubt || lasting)) {
-      if (state.mixesHistories() || (!withoutMissing && !conflictsOf(state).isEmpty())) {
+      if (state.mixesHistories() || (!withoutMissing && isDisputed(state))) {
         throw new CommandFailure(
             Exit.REFUSED,
             String.join("; ", state.doubts())
@@ -76,7 +76,7 @@ final class StorageLosses {
       state.doubts().stream().filter(printed::add).forEach(System.out::println);
       List<Interval> agreedBefore = agreed;
       requireConsent(state);
-      boolean asked = askAboutConflicts(state);
+      boolean asked = askAboutDispute(state);
       // A group may have returned while a question was open, so only the next look counts.
       if (agreed.equals(agreedBefore) && !asked) {
         givenUp = agreed;
@@ -86,19 +86,19 @@ final class StorageLosses {
     return state.done();
   }
 
-  private static List<String> conflictsOf(Reconciliation state) {
-    return state.doubts().stream()
-        .filter(Set.of(Reconciliation.DISPUTED, Reconciliation.TWO_COPIES)::contains)
-        .toList();
+  private static boolean isDisputed(Reconciliation state) {
+    return state.doubts().contains(Reconciliation.DISPUTED);
   }
 
   /** Returns whether there was anything new to ask. */
-  boolean askAboutConflicts(Reconciliation state) {
-    List<String> conflicts = conflictsOf(state);
-    if (!accepted.containsAll(conflicts) && !agrees.getAsBoolean()) {
+  boolean askAboutDispute(Reconciliation state) {
+    if (disputeAccepted || !isDisputed(state)) {
+      return false;
+    } else if (!agrees.getAsBoolean()) {
       throw new CommandFailure(Exit.REFUSED, "no write was given up, and no key is served");
     }
-    return accepted.addAll(conflicts);
+    disputeAccepted = true;
+    return true;
   }
 
   /** What was given up, for the last line. */

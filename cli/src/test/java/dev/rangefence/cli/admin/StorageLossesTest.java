@@ -29,15 +29,15 @@ class StorageLossesTest {
   }
 
   @Test
-  void aSecondCopyGoesOnlyAfterAYesOfItsOwn() {
+  void aDisputeEndsOnlyAfterAYesOfItsOwn() {
     Reconciliation state =
-        new Reconciliation(false, List.of(), List.of(Reconciliation.TWO_COPIES), List.of());
+        new Reconciliation(false, List.of(), List.of(Reconciliation.DISPUTED), List.of());
     StorageLosses agreeing = new StorageLosses(null, true, () -> true);
 
-    assertThatThrownBy(() -> new StorageLosses(null, true, () -> false).askAboutConflicts(state))
+    assertThatThrownBy(() -> new StorageLosses(null, true, () -> false).askAboutDispute(state))
         .hasMessageContaining("no write was given up");
-    assertThat(agreeing.askAboutConflicts(state)).isTrue();
-    assertThat(agreeing.askAboutConflicts(state)).isFalse();
+    assertThat(agreeing.askAboutDispute(state)).isTrue();
+    assertThat(agreeing.askAboutDispute(state)).isFalse();
   }
 
   private static Reconciliation withoutAnyGroup(String doubt) {

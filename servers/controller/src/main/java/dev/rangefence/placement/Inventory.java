@@ -13,7 +13,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -25,8 +26,8 @@ final class Inventory {
   private static final long GENERATION_LEAP = 1L << 32;
 
   private final List<Holding> all;
-  private final IntervalMap<Holding> newest = new IntervalMap<>();
-  private final List<Holding> outdated;
+  private final IntervalMap<Holding> owners = new IntervalMap<>();
+  private final SortedSet<Integer> rivals = new TreeSet<>();
   private final Directory forwards = new Directory();
 
   Inventory(Map<Integer, Holdings> groups) {
@@ -35,16 +36,13 @@ final class Inventory {
     for (Holding copy : all) {
       if (copy.phase().isOwned()) {
         Interval bounds = copy.route().bounds();
-        newest.update(bounds, other -> copy.isNewerThan(other) ? copy : other);
-        newest.gaps(bounds).forEach(gap -> newest.put(gap, copy));
+        owners.spans(bounds).forEach(other -> {
+          rivals.add(other.value().route().group());
+          rivals.add(copy.route().group());
+        });
+        owners.gaps(bounds).forEach(gap -> owners.put(gap, copy));
       }
     }
-    this.outdated =
-        owned()
-            .filter(copy ->
-                newest.spans(copy.route().bounds()).stream()
-                    .anyMatch(it -> !it.value().equals(copy)))
-            .toList();
   }
 
   /** Whether a move is under way that will end by itself. Nothing else holds until it has. */
@@ -56,19 +54,9 @@ final class Inventory {
                 : copy.phase() == TabletPhase.INCOMING && hasSender(copy.route()));
   }
 
-  boolean hasTwoCopies() {
-    return !outdated.isEmpty();
-  }
-
-  /**
-   * Whether a group has nothing but later copies of what others still have. Those others are then a
-   * whole history without it, and may have taken writes.
-   */
-  boolean hasTwoHistories() {
-    Map<Integer, List<Holding>> groups =
-        owned().collect(Collectors.groupingBy(copy -> copy.route().group()));
-    return groups.values().stream()
-        .anyMatch(copies -> copies.stream().allMatch(this::displacesAnother));
+  /** The groups that own a position which another owns too. */
+  SortedSet<Integer> rivals() {
+    return rivals;
   }
 
   /** Whether a recovery may have started the tablet empty. */
@@ -76,36 +64,18 @@ final class Inventory {
     return tablet.generation() >= GENERATION_LEAP;
   }
 
-  private boolean displacesAnother(Holding copy) {
-    return outdated.stream()
-        .anyMatch(other ->
-            other.route().bounds().overlaps(copy.route().bounds()) && copy.isNewerThan(other));
-  }
-
-  private Stream<Holding> owned() {
-    return all.stream().filter(copy -> copy.phase().isOwned());
-  }
-
-  /** Drops the copies that are outdated, and those that nobody will finish. */
+  /** Drops the copies that a move left behind, and those that nobody will finish. */
   List<Send> cleanUp() {
-    List<Send> orders = new ArrayList<>();
-    for (Holding copy : all) {
-      TabletRoute route = copy.route();
-      if (copy.phase().isOwned()) {
-        newest.spans(route.bounds()).stream()
-            .filter(span -> !span.value().equals(copy))
-            .findFirst()
-            .ifPresent(span ->
-                orders.add(new Send(route.group(), new Order.Cede(route, span.interval()))));
-      } else if (copy.phase() == TabletPhase.INCOMING || !newest.spans(route.bounds()).isEmpty()) {
-        orders.add(new Send(route.group(), new Order.Discard(route)));
-      }
-    }
-    return orders;
+    return all.stream()
+        .filter(copy -> !copy.phase().isOwned())
+        .filter(copy ->
+            copy.phase() == TabletPhase.INCOMING || !owners.spans(copy.route().bounds()).isEmpty())
+        .map(copy -> new Send(copy.route().group(), new Order.Discard(copy.route())))
+        .toList();
   }
 
   List<Interval> unowned() {
-    return newest.gaps(Interval.ALL);
+    return owners.gaps(Interval.ALL);
   }
 
   /** Gives every unowned position to the group that still has its records, or else to an heir. */

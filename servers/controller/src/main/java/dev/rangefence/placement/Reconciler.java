@@ -38,8 +38,8 @@ import java.util.stream.Stream;
  *
  * <p>It changes nothing while a group that it has not heard may know better, and gives up no
  * position without an operator's word that the missing disks are gone. No report can show that: an
- * empty plan does not know which nodes and groups there were. It also needs that word to drop one
- * of two copies, and to end a dispute that the nodes remember.
+ * empty plan does not know which nodes and groups there were. It also needs that word to end a
+ * dispute that the nodes remember. No word lets it go on while a position has two copies.
  */
 final class Reconciler {
   private static final Logger LOG = System.getLogger(Reconciler.class.getName());
@@ -237,9 +237,13 @@ final class Reconciler {
     if (disputed) {
       found.add(Reconciliation.DISPUTED);
     }
-    if (!inventory.isMoving() && inventory.hasTwoCopies()) {
-      found.add(
-          inventory.hasTwoHistories() ? Reconciliation.TWO_HISTORIES : Reconciliation.TWO_COPIES);
+    if (!inventory.isMoving() && !inventory.rivals().isEmpty()) {
+      found.add(Reconciliation.TWO_COPIES);
+      Map<Integer, List<String>> holders = reports.holders();
+      for (int group : inventory.rivals()) {
+        String nodes = String.join(", ", holders.getOrDefault(group, List.of()));
+        found.add("one of them is group %d, on %s".formatted(group, nodes));
+      }
     }
     return found;
   }
@@ -310,9 +314,7 @@ final class Reconciler {
   }
 
   private void note(Order done) {
-    if (done instanceof Order.Cede(TabletRoute tablet, Interval part)) {
-      note("group %d dropped its outdated copy of %s".formatted(tablet.group(), part));
-    } else if (done instanceof Order.Adopt(TabletRoute tablet)) {
+    if (done instanceof Order.Adopt(TabletRoute tablet)) {
       note("group %d took over %s, which no group had".formatted(tablet.group(), tablet.bounds()));
     }
   }

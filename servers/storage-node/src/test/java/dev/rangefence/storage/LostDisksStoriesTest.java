@@ -88,10 +88,8 @@ final class LostDisksStoriesTest {
     moveAndWrite();
 
     goOnFrom(Map.of(tablet.group(), before));
-    dropTheEarlierCopy();
 
-    assertThat(look().changes()).singleElement().asString().contains("outdated copy");
-    assertWholeWith(KEY, Version.of(token, 2));
+    assertRefusedUntilTheOlderCopysNodesAreGone();
   }
 
   /** The abort that follows gives the old copy the very generation that the moved one has. */
@@ -105,9 +103,8 @@ final class LostDisksStoriesTest {
     moveAndWrite();
 
     goOnFrom(Map.of(tablet.group(), begun));
-    dropTheEarlierCopy();
 
-    assertWholeWith(KEY, Version.of(token, 2));
+    assertRefusedUntilTheOlderCopysNodesAreGone();
   }
 
   @Test
@@ -119,15 +116,14 @@ final class LostDisksStoriesTest {
   }
 
   @Test
-  void onlyTheHalfThatHadMovedIsDropped() {
+  void halfATabletWithTwoCopiesStopsARecoveryToo() {
     long before = end(tablet.group());
     world.await(storage.admin.split(KEY.position()));
     moveAndWrite();
 
     goOnFrom(Map.of(tablet.group(), before));
-    dropTheEarlierCopy();
 
-    assertWholeWith(KEY, Version.of(token, 2));
+    assertRefusedUntilTheOlderCopysNodesAreGone();
   }
 
   @Test
@@ -396,11 +392,27 @@ final class LostDisksStoriesTest {
     return world.await(storage.admin.reconcile(List.of(), false));
   }
 
-  private void dropTheEarlierCopy() {
-    assertThat(look().doubts()).containsExactly(Reconciliation.TWO_COPIES);
-    assertThat(look().changes()).as("before an operator has agreed").isEmpty();
+  private void assertRefusedUntilTheOlderCopysNodesAreGone() {
     world.await(storage.admin.reconcile(List.of(), true));
     world.runFor(Duration.ofSeconds(5));
+
+    assertThat(look().done()).isFalse();
+    assertThat(look().changes()).isEmpty();
+    assertThat(look().doubts()).hasSize(3).contains(Reconciliation.TWO_COPIES);
+    String older =
+        look().doubts().stream()
+            .filter(doubt -> doubt.contains("group " + tablet.group() + ","))
+            .findAny()
+            .orElseThrow();
+
+    restartWithout(NODES.stream().filter(older::contains).toList(), Map.of());
+    List<Interval> lost = giveUp(true);
+
+    assertThat(versions())
+        .isEqualTo(
+            KEYS.stream()
+                .map(key -> key.equals(KEY) ? Version.of(token, 2) : versionWithout(lost, key))
+                .toList());
   }
 
   private List<Interval> giveUp(boolean despiteDoubts) {
@@ -418,12 +430,13 @@ final class LostDisksStoriesTest {
   }
 
   private void assertWholeWithout(List<Interval> lost) {
-    assertThat(versions())
-        .isEqualTo(
-            KEYS.stream()
-                .map(key -> lost.stream().anyMatch(gap -> gap.contains(key.position())))
-                .map(gone -> gone ? Version.ABSENT : Version.of(token, 1))
-                .toList());
+    assertThat(versions()).isEqualTo(KEYS.stream().map(key -> versionWithout(lost, key)).toList());
+  }
+
+  private Version versionWithout(List<Interval> lost, Key key) {
+    return lost.stream().anyMatch(gap -> gap.contains(key.position()))
+        ? Version.ABSENT
+        : Version.of(token, 1);
   }
 
   /** A backup's view opens only if every position is owned exactly once. */

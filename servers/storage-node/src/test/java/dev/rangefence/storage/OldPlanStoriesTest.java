@@ -103,7 +103,7 @@ final class OldPlanStoriesTest {
   }
 
   @Test
-  void aGroupThatWentBackStopsTheClusterAndKeepsItsTabletUntilAnOperatorHasChosen() {
+  void aGroupThatWentBackStopsTheClusterAndKeepsItsTabletWhateverAnOperatorAgreesTo() {
     Key key = KEYS.getFirst();
     int sender = storage.tabletOf(key).group();
     FakeGroup log = storage.raft.group(Group.nameOf(sender));
@@ -133,13 +133,11 @@ final class OldPlanStoriesTest {
     nodes.forEach(storage::start);
     SimStorage.CONTROLLERS.forEach(storage::start);
     restore(0);
-    assertThat(look().doubts()).containsExactly(Reconciliation.TWO_COPIES);
-    assertThat(look().changes()).isEmpty();
     agree();
 
-    StorageOverview overview = assertWhole(3);
-    assertThat(overview.groups().stream().mapToLong(StorageOverview.Group::bytes).sum())
-        .isEqualTo(KEYS.stream().mapToLong(each -> 2L * each.length()).sum());
+    assertThat(look().doubts()).contains(Reconciliation.TWO_COPIES);
+    assertThat(look().done()).isFalse();
+    assertThat(look().changes()).isEmpty();
   }
 
   private Reconciliation look() {

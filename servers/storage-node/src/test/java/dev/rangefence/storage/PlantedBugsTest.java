@@ -35,6 +35,7 @@ final class PlantedBugsTest {
             case "a rollback, and known groups" -> stories.startKnownGroupsFirst();
             case "a rollback, and a keyless group" -> stories.returnAloneToAKeylessGroup();
             case "a rollback, and no end" -> stories.returnToAGroupWithoutAnEnd(false);
+            case "a rollback, and two copies" -> stories.relabelWithAnOlderGroupOfTheNewerHistory();
             default -> stories.returnLate();
           }
         } else {
@@ -63,6 +64,15 @@ final class PlantedBugsTest {
 
     assertThat(mutant.failureOf(Stories.class, folder, "a rollback, and all return"))
         .contains("the dispute");
+  }
+
+  @Test
+  void withTwoCopiesLeftToTheOperatorARecoveryMixesTwoHistories() {
+    Mutant mutant =
+        new Mutant("store.directory.Reconciliation", "mixesHistories", Mutant::returnFalse);
+
+    assertThat(mutant.failureOf(Stories.class, folder, "a rollback, and two copies"))
+        .contains("the recovery's end");
   }
 
   @Test

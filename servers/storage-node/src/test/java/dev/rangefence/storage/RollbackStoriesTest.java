@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * G17 and G18: the controllers and three storage nodes go back to a snapshot, and nodes that joined
@@ -158,10 +157,11 @@ final class RollbackStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "they look like one history in which two groups have lost their latest disks",
-      withExceptions = AssertionError.class)
   void noRecoveryMixesHistoriesIfAnOlderGroupIsOfTheNewerOne() {
+    relabelWithAnOlderGroupOfTheNewerHistory();
+  }
+
+  void relabelWithAnOlderGroupOfTheNewerHistory() {
     begin(27);
     storage.start("storage-4");
     storage.settle();
@@ -185,6 +185,7 @@ final class RollbackStoriesTest {
     start(List.of());
 
     Reconciliation state = storage.world.await(storage.admin.reconcile(List.of(), false));
+    assertThat(state.done()).as("the recovery's end").isFalse();
     assertThat(state.changes()).isEmpty();
     assertThat(state.mixesHistories()).isTrue();
   }

@@ -46,9 +46,7 @@ public sealed interface Order {
   @Tag(9)
   record Describe() implements Order {}
 
-  /** Drops {@code part} of a tablet, of which another group has a newer copy (G15). */
-  @Tag(10)
-  record Cede(TabletRoute tablet, Interval part) implements Order {}
+  // Tag 10 dropped one of two copies, up to release 0.4.1.
 
   /** Takes positions that nobody has, on an operator's word (G15). */
   @Tag(11)

@@ -10,7 +10,7 @@ import java.util.Locale;
  * @param done whether every position has one owner, and the directory says so
  * @param unowned the positions that no group with a leader has
  * @param doubts why a group that has not been heard may have positions, or newer copies of them
- * @param changes what this leader has had groups drop or take, in an operator's words
+ * @param changes what this leader has had groups take, in an operator's words
  */
 public record Reconciliation(
     boolean done, List<Interval> unowned, List<String> doubts, List<String> changes) {
@@ -24,20 +24,14 @@ public record Reconciliation(
       "the cluster had stopped between two histories before its controllers were lost, so going on"
           + " with the nodes that report gives up the other history's writes";
 
-  /** A doubt. Nothing shows that the earlier copy took no writes of its own (G17). */
+  /** A doubt. Nothing shows that the folders are of one history (G15). */
   public static final String TWO_COPIES =
-      "two storage groups have the same keys, as after disks went back in time, so going on deletes"
-          + " the copies that arrived earlier, with any writes that only they have";
+      "two storage groups have the same keys, as after disks went back in time, and each copy may"
+          + " have writes that the other lacks";
 
-  /** A doubt. Dropping the earlier copies would undo some of the older groups' writes. */
-  public static final String TWO_HISTORIES =
-      "some storage groups have only keys that older groups have too, as when nodes joined after a"
-          + " snapshot that the others went back to, so the folders are of two histories";
-
-  /** Whether going on would keep a part of each history. No operator's word allows that. */
+  /** Whether going on could keep a part of each history. No operator's word allows that. */
   public boolean mixesHistories() {
-    return doubts.contains(TWO_HISTORIES)
-        || (doubts.contains(DISPUTED) && doubts.contains(TWO_COPIES));
+    return doubts.contains(TWO_COPIES);
   }
 
   /** Whether an operator may give up every position. */

@@ -345,11 +345,6 @@ public final class Group {
       case Order.Split(long position) -> now.upkeep().split(position);
       case Order.Move(TabletRoute tablet, GroupRoute to) -> now.upkeep().move(tablet, to);
       case Order.Discard(TabletRoute tablet) -> now.term().commit(new Command.Discard(tablet));
-      case Order.Cede(TabletRoute tablet, Interval part) ->
-          // Most are planned on a report from before a move, and need not reach the log.
-          machine.tablets().find(tablet, TabletPhase.SERVING) == null
-              ? completedFuture(null)
-              : now.term().commit(new Command.Cede(tablet, part));
       case Order.Adopt(TabletRoute tablet) -> now.term().commit(new Command.Adopt(tablet));
       case Order.GiveBack(TabletRoute route) ->
           Optional.ofNullable(machine.tablets().find(route, TabletPhase.SERVING))

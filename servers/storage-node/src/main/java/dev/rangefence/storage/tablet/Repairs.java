@@ -8,8 +8,9 @@ import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
 
 /**
- * G15. A move is recorded in two logs, so a group that goes on from an older log may have a tablet
- * that it gave away, or lack one that it was given. Placement finds out, and these steps mend it.
+ * G15. A move is recorded in two logs, so a group that goes on from an older log may lack a tablet
+ * that it was given. Placement finds out, and these steps mend it, or undo the mending. Logs from
+ * before 0.5.0 may also cede a part of a tablet.
  */
 final class Repairs {
   private Repairs() {}
