@@ -35,6 +35,8 @@ The choice between copies is gone, with its order on the wire and two of the mod
 
 The cost: a group that went back to before it gave a tablet away can be left out only with its nodes, and so with every group on them. If the two groups share nodes, as all do in a cluster of three, only a backup helps.
 
+An independent review found that a group with no leader is not compared. An operator who gives it up may so go on with an earlier copy of its keys, as before. The manual now says so.
+
 ## Tests
 
 `RollbackStoriesTest.noRecoveryMixesHistoriesThatWereBothRelabelled` and the test after it. `LostDisksStoriesTest` shows the refusal and the way out. `consent.pml` has the planted bug `BUG_WORD_DROPS_A_COPY`.
