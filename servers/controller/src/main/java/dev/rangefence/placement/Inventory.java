@@ -36,10 +36,12 @@ final class Inventory {
     for (Holding copy : all) {
       if (copy.phase().isOwned()) {
         Interval bounds = copy.route().bounds();
-        owners.spans(bounds).forEach(other -> {
-          rivals.add(other.value().route().group());
-          rivals.add(copy.route().group());
-        });
+        owners
+            .spans(bounds)
+            .forEach(other -> {
+              rivals.add(other.value().route().group());
+              rivals.add(copy.route().group());
+            });
         owners.gaps(bounds).forEach(gap -> owners.put(gap, copy));
       }
     }
