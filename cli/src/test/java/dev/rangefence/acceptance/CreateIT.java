@@ -1,10 +1,14 @@
 package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
@@ -50,6 +54,30 @@ class CreateIT {
       cli.run("create").fails(REFUSED, "storage holds a cluster's data");
       cli.ok("recover", "--yes");
       assertThat(cli.ok("get", "acl:ada").out()).isEqualTo("denied");
+    }
+  }
+
+  @Test
+  void aRunningClientRefusesAnEmptyClusterAndFollowsARestoreOfItsOwn() {
+    Key ban = Key.of("ban:mallory");
+    try (LocalCluster cluster = LocalCluster.temporary(SMALL);
+        RangefenceClient client = cluster.newClient()) {
+      Cli cli = Cli.on(cluster);
+      cli.ok("put", "ban:mallory", "banned");
+      cli.ok("backup", folder.resolve("backups"));
+      assertThat(client.get(ban).found()).isTrue();
+
+      cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
+      cluster.found();
+      Eventually.passes(() ->
+          assertThatThrownBy(() -> client.get(ban)).hasMessageContaining("not restored from it"));
+
+      cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
+      cluster.upClosed();
+      cli.ok("restore", folder.resolve("backups"));
+      Eventually.passes(() ->
+          assertThatCode(() -> assertThat(client.get(ban).found()).isTrue())
+              .doesNotThrowAnyException());
     }
   }
 

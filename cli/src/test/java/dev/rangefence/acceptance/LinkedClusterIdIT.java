@@ -60,7 +60,7 @@ final class LinkedClusterIdIT {
   }
 
   @Test
-  void withOnlyClusterIdItDoesNotServeAClusterThatIsCreatedAnew() throws Exception {
+  void withOnlyClusterIdItDoesNotServeAClusterThatIsRestoredInItsPlace() throws Exception {
     try (LocalCluster cluster = LocalCluster.temporary(SPEC);
         ReservedPorts port = ReservedPorts.any(1);
         LinkedCache app = joinOnly(cluster, port)) {
@@ -70,7 +70,7 @@ final class LinkedClusterIdIT {
       List<LocalNode> withDisks = cluster.nodes(Role.CONTROLLER, Role.STORAGE);
       withDisks.forEach(LocalNode::kill);
       withDisks.forEach(LocalNode::wipe);
-      cluster.found();
+      cluster.foundAsHeir();
       boolean hasMetIt =
           Waiting.until(
               PATIENCE,

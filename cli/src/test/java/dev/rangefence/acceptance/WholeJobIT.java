@@ -232,7 +232,7 @@ class WholeJobIT {
             .isTrue();
         cli.ok("backup", backups);
         cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
-        cluster.found();
+        cluster.foundAsHeir();
         lines.append(line("late", "v"));
       }
       assertThat(job.onExit().join().exitValue()).isEqualTo(4);

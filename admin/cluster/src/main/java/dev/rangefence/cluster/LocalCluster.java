@@ -197,9 +197,18 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Like {@link #up}, but gives the word to found a cluster if the nodes have none (I8). */
   public void found() {
+    found(null);
+  }
+
+  /** Like {@link #found()} on wiped nodes, but clients follow, as if a backup had no keys (I3). */
+  public void foundAsHeir() {
+    found(ClusterId.parse(access().clusterId().orElseThrow()));
+  }
+
+  private void found(@Nullable ClusterId origin) {
     List<LocalNode> started = startWhatIsDown();
     if (!Readiness.isCreated(this, started)) {
-      Readiness.create(this, started);
+      Readiness.create(this, started, origin);
     }
     Readiness.await(this, started);
   }

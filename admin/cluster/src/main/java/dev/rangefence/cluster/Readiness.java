@@ -8,6 +8,7 @@ import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** Waits until a local cluster works, and says what is missing if it never does. */
 final class Readiness {
@@ -38,11 +40,11 @@ final class Readiness {
     return watch(cluster, started, cluster.admin().withTimeout(LIMIT).isCreated());
   }
 
-  static void create(LocalCluster cluster, List<LocalNode> started) {
+  static void create(LocalCluster cluster, List<LocalNode> started, @Nullable ClusterId origin) {
     // The new controllers would turn this process away for the id of a cluster that was wiped.
     Affiliation own = cluster.access().network().affiliation();
     own.change(own.id(), null);
-    watch(cluster, started, cluster.admin().withTimeout(LIMIT).create(false));
+    watch(cluster, started, cluster.admin().withTimeout(LIMIT).create(false, origin));
   }
 
   /** Waits for an answer of the controllers, but no longer once it is clear that none will come. */

@@ -37,7 +37,7 @@ final class FileLoad implements Load.Filler {
     Load.run(
         target,
         timeout,
-        new Load.Plan(source, this::nameOf, files.size(), share, compression),
+        new Load.Plan(source, this::nameOf, files.size(), share, compression, null),
         new Progress("imported", total),
         this);
   }

@@ -16,6 +16,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Causes;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.load.Contents;
@@ -61,9 +62,15 @@ public final class Load {
    *
    * @param source see {@link Loader#Loader}
    * @param names of the share's pieces: the same in two runs only if their keys and values are
+   * @param origin the cluster whose running clients may follow the new one
    */
   public record Plan(
-      String source, IntFunction<String> names, int pieces, Share share, boolean compression) {}
+      String source,
+      IntFunction<String> names,
+      int pieces,
+      Share share,
+      boolean compression,
+      @Nullable ClusterId origin) {}
 
   /** Calls {@link Load#piece} for the piece of this number. */
   public interface Filler {
@@ -104,7 +111,7 @@ public final class Load {
       throw new CommandFailure(
           Exit.REFUSED, "these nodes have no cluster yet, and so no id: give --cluster its name");
     }
-    target.admin().create(true).join();
+    target.admin().create(true, plan.origin()).join();
     Load load;
     try {
       load = new Load(target, timeout, plan, progress);

@@ -73,7 +73,7 @@ public final class ClientBuilder {
   /**
    * Starts in the cluster with this id, which {@code rangefence status} shows, and not in the one
    * that most seeds belong to. Either way, the client moves on only to a cluster that is later
-   * created in its place.
+   * restored from that one, in its place.
    */
   public ClientBuilder clusterId(String id) {
     clusterId = ClusterId.parse(id);
@@ -81,7 +81,7 @@ public final class ClientBuilder {
   }
 
   /**
-   * As {@link #clusterId}, but calls fail once the cluster has been created anew. It is for a job
+   * As {@link #clusterId}, but calls fail even once the cluster has been restored. It is for a job
    * whose earlier calls must still hold when it ends, such as a bulk load.
    */
   public ClientBuilder onlyClusterId(String id) {
@@ -263,6 +263,7 @@ public final class ClientBuilder {
    * linked cache does that for its server, which answers some of the client's calls.
    */
   public void applyClusterIdTo(Network links) {
+    links.affiliation().followOnlyHeirs();
     if (!followsSuccessor) {
       links.affiliation().keepOn(unused -> {}, clusterId);
     } else if (clusterId != null) {

@@ -337,7 +337,7 @@ public final class Controller {
 
   private CompletableFuture<AdminMessage> checkAndCarryOut(AdminMessage request) {
     StorageWitness leading = witness;
-    if ((request instanceof AdminMessage.Create && leading != null && leading.awaitsWord())
+    if ((request instanceof AdminMessage.Founding && leading != null && leading.awaitsWord())
         || (request instanceof AdminMessage.FinishUpgrade && leader != null)) {
       return outdatedNodes.get().thenComposeAsync(found -> carryOutUnless(found, request), loop);
     }
@@ -364,7 +364,7 @@ public final class Controller {
       return completedFuture(recover(confirmed, leading, halt));
     } else if (leading == null) {
       return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
-    } else if (request instanceof AdminMessage.Create word && halt == null) {
+    } else if (request instanceof AdminMessage.Founding word && halt == null) {
       return completedFuture(create(word, leading));
     } else if (request instanceof AdminMessage.Dispute) {
       leading.noteDispute();
@@ -398,7 +398,7 @@ public final class Controller {
             : new Refused(advise(halt)));
   }
 
-  private AdminMessage create(AdminMessage.Create word, StorageWitness leading) {
+  private AdminMessage create(AdminMessage.Founding word, StorageWitness leading) {
     String waitingFor = leading.waitingFor();
     if (leading.awaitsWord()) {
       leading.create(word);

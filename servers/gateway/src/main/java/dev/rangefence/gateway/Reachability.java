@@ -31,6 +31,7 @@ final class Reachability {
   private final Supplier<List<Address>> servers;
   private final Map<Address, Probe> probes = new HashMap<>();
   private int silentRounds;
+  private String cause = "";
   private volatile Optional<String> problem = Optional.empty();
 
   Reachability(Network network, Loop loop, Supplier<List<Address>> servers) {
@@ -46,7 +47,7 @@ final class Reachability {
   void start() {
     loop.schedule(ROUND, this::start);
     if (silentRounds >= PATIENCE_ROUNDS) {
-      problem = Optional.of("no cache server has answered for " + silentRounds + " s");
+      problem = Optional.of("no cache server has answered for " + silentRounds + " s" + cause);
     }
     if (silentRounds > 0 || probes.isEmpty()) {
       servers.get().forEach(address -> probes.computeIfAbsent(address, Probe::new));
@@ -82,6 +83,7 @@ final class Reachability {
     public void onMessage(long call, CacheMessage message) {
       unanswered = 0;
       silentRounds = 0;
+      cause = "";
       problem = Optional.empty();
       List.copyOf(probes.values()).stream()
           .filter(other -> !other.address.equals(address))
@@ -90,6 +92,9 @@ final class Reachability {
 
     @Override
     public void onClosed(Closure why) {
+      if (why.kind() == Closure.Kind.OTHER_CLUSTER) {
+        cause = ": " + why.reason() + ". Restart this gateway to join that one";
+      }
       probes.remove(address, this);
     }
   }

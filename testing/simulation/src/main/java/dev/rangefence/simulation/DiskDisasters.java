@@ -16,6 +16,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.testkit.SimClock;
 import dev.rangefence.testkit.SimProcess;
@@ -284,7 +285,7 @@ public final class DiskDisasters {
     cluster.storage.forEach(cluster::start);
     cluster.controllers.forEach(cluster::start);
     cluster.controllers.forEach(this::setClock);
-    cluster.create();
+    cluster.create(null);
     run(20_000);
   }
 
@@ -303,11 +304,13 @@ public final class DiskDisasters {
     run(1000);
   }
 
+  /** As from a backup with no keys, so the clients follow. */
   private void startOnNewDisks() {
+    ClusterId origin = requireNonNull(cluster.process("controller-1").affiliation().id());
     cluster.replaceDisks();
     counters.forEach(Counter::forgetAcknowledged);
     cluster.storage.forEach(cluster::start);
-    cluster.create();
+    cluster.create(origin);
   }
 
   /** A successor is known by the controllers' wall clocks, so here those roughly agree (I3). */

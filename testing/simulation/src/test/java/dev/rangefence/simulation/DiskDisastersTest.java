@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restored, wiped and re-created clusters keep the promises, and do not without rules I1 to I8. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -156,11 +155,18 @@ class DiskDisastersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients follow any cluster that is created in their own one's place",
-      withExceptions = AssertionError.class)
   void runningClientsTakeNoAnswerFromAClusterThatWasCreatedByMistake() {
     Seeds.assertAllHold(SEEDS / 4, DiskDisasters::failureWithAMistakenCreation);
+  }
+
+  @Test
+  void withAnySuccessorFollowedAClusterThatWasCreatedByMistakeCallsEveryKeyAbsent() {
+    assertCaught(
+        "failureWithAMistakenCreation",
+        "gave the old",
+        "core.link.ClusterId",
+        "isHeirOf",
+        code -> code.iconst_1().ireturn());
   }
 
   @Test

@@ -23,6 +23,7 @@ public final class Affiliation {
   private final KnownControllers controllers = new KnownControllers();
   private volatile @Nullable ClusterId id;
   private volatile boolean adopting = true;
+  private volatile boolean onlyHeirs;
   private volatile SignOfLife signOfLife = SignOfLife.NONE;
   private Consumer<ClusterId> disk = unused -> {};
   private boolean fixed;
@@ -80,6 +81,18 @@ public final class Affiliation {
     this.id = stored;
     this.fixed = true;
     stopAdopting();
+  }
+
+  /**
+   * For a process whose callers rely on what it has told them. An empty cluster, or one with other
+   * data, would call their bans absent (I3).
+   */
+  public void followOnlyHeirs() {
+    onlyHeirs = true;
+  }
+
+  boolean refusesDataOf(ClusterId theirs, ClusterId ours) {
+    return onlyHeirs && !theirs.isHeirOf(ours);
   }
 
   synchronized boolean isFixed() {

@@ -1,5 +1,6 @@
 package dev.rangefence.core.link;
 
+import dev.rangefence.core.Key;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -9,12 +10,29 @@ import java.util.regex.Pattern;
  * may share one, and so do a cluster and the one that is created in its place.
  *
  * @param foundedMillis the founder's wall clock, which tells a successor from a contemporary (I3)
+ * @param random in an <em>heir</em>, its first 40 bits are a hash of the id of its origin
  */
 public record ClusterId(long foundedMillis, long random) {
   private static final Pattern TEXT = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}");
 
+  private static final long DRAWN_BITS_OF_AN_HEIR = (1 << 24) - 1;
+
   public static ClusterId draw(RandomGenerator random, long wallMillis) {
     return new ClusterId(wallMillis, random.nextLong());
+  }
+
+  /**
+   * This id, marked as that of a cluster that was restored or relabelled from {@code origin}. Every
+   * handshake carries an id, so nobody has to store or relay where a cluster came from (I3).
+   */
+  public ClusterId asHeirOf(ClusterId origin) {
+    long hash = Key.of(origin.toString()).position();
+    return new ClusterId(
+        foundedMillis, (hash & ~DRAWN_BITS_OF_AN_HEIR) | (random & DRAWN_BITS_OF_AN_HEIR));
+  }
+
+  public boolean isHeirOf(ClusterId origin) {
+    return equals(asHeirOf(origin));
   }
 
   public static boolean isId(String text) {

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * otherwise all that it knows of. It moves on only to a <em>successor</em> (I3): a cluster that has
  * more of those addresses than its own has, and that was founded after its own was last seen at
  * work. Two clusters that ever ran side by side never pass for each other, whatever addresses they
- * swap. A process whose id is on disk never moves, and only says what it has found. One loop only.
+ * swap. A client also requires that the successor was restored from its own cluster. A process
+ * whose id is on disk never moves, and only says what it has found. One loop only.
  */
 public final class ClusterTracker implements AutoCloseable {
   private static final Logger LOG = Log.named(ClusterTracker.class.getName());
@@ -181,7 +182,7 @@ public final class ClusterTracker implements AutoCloseable {
       report(null);
     } else if (leading.size() > 1) {
       report("the addresses " + seeds + " belong to different clusters: " + leading);
-    } else if (ours != null && (affiliation.isFixed() || !succeeds(leading.get(0), ours, count))) {
+    } else if (ours != null && !mayFollow(leading.get(0), ours, count)) {
       report(strangers(leading.get(0), ours));
       displaced = 2 * most > Math.min(seeds.size(), SAMPLE);
     } else {
@@ -193,6 +194,12 @@ public final class ClusterTracker implements AutoCloseable {
               + (ours == null ? "" : ", which has replaced " + ours));
       follower.follow(ours, leading.get(0));
     }
+  }
+
+  private boolean mayFollow(ClusterId theirs, ClusterId ours, Count count) {
+    return !affiliation.isFixed()
+        && !affiliation.refusesDataOf(theirs, ours)
+        && succeeds(theirs, ours, count);
   }
 
   private boolean succeeds(ClusterId theirs, ClusterId ours, Count count) {
@@ -226,10 +233,11 @@ public final class ClusterTracker implements AutoCloseable {
   }
 
   private String strangers(ClusterId theirs, ClusterId ours) {
-    return "this process belongs to cluster %s, but its addresses lead to cluster %s. %s"
+    return "this process belongs to cluster %s, but its addresses lead to cluster %s%s. %s"
         .formatted(
             ours,
             theirs,
+            affiliation.refusesDataOf(theirs, ours) ? ", which was not restored from it" : "",
             affiliation.isFixed()
                 ? "Its folder may have the only copy of its cluster's data, so keep it. Correct the"
                     + " addresses, or see \"A cluster created by mistake\" in deployment.md. To"

@@ -8,6 +8,7 @@ import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -79,6 +80,49 @@ class ClusterTrackerTest {
     world.runFor(Duration.ofSeconds(5));
 
     assertThat(affiliation.id()).isEqualTo(successor);
+  }
+
+  @Test
+  void aClientStaysWithItsClusterAndSaysWhyIfAnEmptyOneTakesItsPlace() {
+    ClusterTracker tracker = trackAsAClient();
+
+    replaceWith(this::found);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+    assertThat(tracker.trouble()).get().asString().contains("not restored from it", "restart it");
+  }
+
+  @Test
+  void aClientFollowsARestoreOfItsClusterAndThenARestoreOfThat() {
+    trackAsAClient();
+
+    ClusterId first = replaceWith(() -> found().asHeirOf(ours));
+    assertThat(affiliation.id()).isEqualTo(first);
+
+    ClusterId second = replaceWith(() -> found().asHeirOf(first));
+    assertThat(affiliation.id()).isEqualTo(second);
+  }
+
+  @Test
+  void aClientFollowsNoRestoreOfAnotherClusterNorOfOneThatItHasLeft() {
+    trackAsAClient();
+    ClusterId heir = replaceWith(() -> found().asHeirOf(ours));
+
+    replaceWith(() -> found().asHeirOf(found()));
+    replaceWith(() -> found().asHeirOf(ours));
+
+    assertThat(affiliation.id()).isEqualTo(heir);
+  }
+
+  @Test
+  void aClientDoesNotFollowACopyThatWasRestoredForADrillWhileItsClusterWorked() {
+    trackAsAClient();
+    ClusterId drill = found().asHeirOf(ours);
+    world.runFor(Duration.ofSeconds(3));
+
+    replaceWith(() -> drill);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
   }
 
   @Test
@@ -183,6 +227,21 @@ class ClusterTrackerTest {
 
     assertThat(affiliation.id()).isEqualTo(ours);
     assertThat(tracker.trouble()).get().asString().contains("so keep it");
+  }
+
+  private ClusterTracker trackAsAClient() {
+    affiliation.followOnlyHeirs();
+    NODES.forEach(node -> start(node, ours));
+    return track(NODES);
+  }
+
+  private ClusterId replaceWith(Supplier<ClusterId> founding) {
+    NODES.forEach(node -> world.process(node, Role.CONTROLLER).crash());
+    world.runFor(Duration.ofSeconds(1));
+    ClusterId next = founding.get();
+    NODES.forEach(node -> start(node, next));
+    world.runFor(A_WHILE);
+    return next;
   }
 
   private ClusterTracker track(List<String> seeds) {

@@ -4,6 +4,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
@@ -152,11 +153,18 @@ public sealed interface AdminMessage {
   /**
    * An operator's word to found a cluster on empty storage (I8). It counts for one look at storage,
    * and gets {@link Done} once the cluster works.
-   *
-   * @param closed whether the cluster is to be loaded before it answers applications
    */
+  sealed interface Founding extends AdminMessage {
+    /** Whether the cluster is to be loaded before it answers applications. */
+    boolean closed();
+  }
+
   @Tag(13)
-  record Create(boolean closed) implements AdminMessage {}
+  record Create(boolean closed) implements Founding {}
+
+  /** The new cluster is to have the data of {@code origin}, whose clients may follow it (I3). */
+  @Tag(91)
+  record CreateHeir(boolean closed, ClusterId origin) implements Founding {}
 
   /** The controllers and all the storage that they hear are empty, and wait for {@link Create}. */
   @Tag(41)

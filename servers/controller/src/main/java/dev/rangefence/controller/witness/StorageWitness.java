@@ -116,7 +116,7 @@ public final class StorageWitness {
   private final List<Runnable> afterNextLook = new ArrayList<>();
   private final DatabaseCheck databaseCheck;
   private @Nullable Recovery recovery;
-  private AdminMessage.@Nullable Create word;
+  private AdminMessage.@Nullable Founding word;
   private volatile boolean awaitsWord;
   private boolean recoveryWanted;
   private boolean vouched;
@@ -187,7 +187,7 @@ public final class StorageWitness {
   }
 
   /** Has the next look found a cluster, if it still finds none. */
-  public void create(AdminMessage.Create request) {
+  public void create(AdminMessage.Founding request) {
     word = request;
   }
 
@@ -264,7 +264,7 @@ public final class StorageWitness {
     afterNextLook.clear();
     long wallMillis = leaderTerm.loop().clock().wallMillis();
     ClusterId ours = state.witnessState().cluster();
-    AdminMessage.Create given = word;
+    AdminMessage.Founding given = word;
     word = null;
     leaveFormerDatabase()
         .thenCompose(_ -> survey.survey(ours))
@@ -331,7 +331,7 @@ public final class StorageWitness {
 
   /** Takes storage's id, or draws one for storage that is new or from before there were ids. */
   private CompletableFuture<Void> identify(
-      StorageSurvey.Finding found, AdminMessage.@Nullable Create given) {
+      StorageSurvey.Finding found, AdminMessage.@Nullable Founding given) {
     ClusterId onDisk = affiliation.id();
     boolean servedBefore =
         state.ranges().all().stream().anyMatch(range -> range.shownToken().isAbove(Token.NONE));
@@ -342,11 +342,7 @@ public final class StorageWitness {
     } else if (!found.used() && !isWord(given)) {
       return awaitWord();
     }
-    Loop loop = leaderTerm.loop();
-    ClusterId id =
-        found.cluster() != null
-            ? found.cluster()
-            : ClusterId.draw(loop.random(), loop.clock().wallMillis());
+    ClusterId id = found.cluster() != null ? found.cluster() : drawId(given);
     LOG.log(Level.INFO, "the cluster's id is " + id);
     foundNanos = leaderTerm.nanos();
     awaitsWord = false;
@@ -357,7 +353,13 @@ public final class StorageWitness {
             : new Command.Create(id, given != null && given.closed(), ClusterVersion.CURRENT));
   }
 
-  private static boolean isWord(AdminMessage.@Nullable Create given) {
+  private ClusterId drawId(AdminMessage.@Nullable Founding given) {
+    Loop loop = leaderTerm.loop();
+    ClusterId id = ClusterId.draw(loop.random(), loop.clock().wallMillis());
+    return given instanceof AdminMessage.CreateHeir heir ? id.asHeirOf(heir.origin()) : id;
+  }
+
+  private static boolean isWord(AdminMessage.@Nullable Founding given) {
     return given != null;
   }
 

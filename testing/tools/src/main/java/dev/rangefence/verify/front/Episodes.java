@@ -237,7 +237,7 @@ final class Episodes {
     cluster.killAll();
     updateQuietPairs();
     cluster.nodes().forEach(LocalNode::wipe);
-    cluster.found();
+    cluster.foundAsHeir();
     cluster.admin().reserveFronted().join();
   }
 }

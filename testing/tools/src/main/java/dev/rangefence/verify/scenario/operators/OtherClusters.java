@@ -18,6 +18,7 @@ import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Route;
 import dev.rangefence.net.Security;
@@ -97,9 +98,10 @@ final class OtherClusters {
   }
 
   /**
-   * The cluster is founded anew on empty disks, while one cache server and every client live on
-   * with their maps, entries and copies. The first time, the old map is newer by its number than
-   * the new one. The second time, both clusters are young, and count their versions alike.
+   * The cluster is founded anew on empty disks, as from a backup with no keys, while one cache
+   * server and every client live on with their maps, entries and copies. The first time, the old
+   * map is newer by its number than the new one. The second time, both clusters are young, and
+   * count their versions alike.
    */
   static void recreated(Run run, Runnable meanwhile) {
     for (int i = 0; i < 2; i++) {
@@ -119,11 +121,12 @@ final class OtherClusters {
       RecordedClient veteran = run.load().clients().getFirst();
       run.await("keys are written", () -> writeUntil(veteran, copied, old, old::containsKey));
       readThroughEveryClient(run, copied);
+      ClusterId origin = ClusterId.parse(run.cluster().access().clusterId().orElseThrow());
       run.destroyData(
           "wipe all but " + survivor, () -> rest.parallelStream().forEach(LocalNode::wipe));
       Steps.bringBack(run, rest);
       meanwhile.run();
-      run.step("create the cluster anew", () -> create(run));
+      run.step("create the cluster anew", () -> create(run, origin));
       rest.forEach(LocalNode::awaitReady);
 
       try (ClusterAccess access = run.cluster().accessWith(Security.none());
@@ -154,13 +157,13 @@ final class OtherClusters {
   }
 
   /** The run's own connections may still have the old id, which the new cluster turns away. */
-  private static void create(Run run) {
+  private static void create(Run run, ClusterId origin) {
     try (ClusterAccess access = run.cluster().accessWith(Security.none())) {
       AdminClient admin = access.admin().withTimeout(Duration.ofMinutes(2));
       boolean unasked = admin.isCreated().join();
       run.expect(
           "emptied nodes create no cluster unasked", !unasked, unasked ? "they did" : "they wait");
-      admin.create(false).join();
+      admin.create(false, origin).join();
     }
   }
 
