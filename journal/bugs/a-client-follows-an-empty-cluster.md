@@ -35,3 +35,5 @@ Cache servers still follow any successor. They have promised nothing to a caller
 
 The four tests of a client in `ClusterTrackerTest`, `CreateIT.aRunningClientRefusesAnEmptyClusterAndFollowsARestoreOfItsOwn`, the mistaken creation and its planted bug in `DiskDisastersTest`, and `heirs.pml`.
 Fault tests that need old clients to follow a wiped cluster now found it as an heir, and check what they checked before.
+
+On real processes, one running gateway followed a restore and then a `relabel`, and refused an empty cluster. Its error and its `/health` named both ids. That was one run, by the author.
