@@ -45,13 +45,15 @@ public final class RelabelCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterId id;
+    ClusterId id =
+        given == null
+            ? ClusterId.draw(new SecureRandom(), System.currentTimeMillis())
+            : ClusterId.parse(given);
     Map<Path, DataFolder> occupied = new LinkedHashMap<>();
     try {
       for (Path folder : folders) {
         occupied.computeIfAbsent(folder.toRealPath(), DataFolder::occupyForTool);
       }
-      id = given == null ? drawHeir() : ClusterId.parse(given);
       if (folders.stream().map(DataFolder::clusterIdOf).allMatch(Optional.of(id)::equals)) {
         throw new CommandFailure(
             Exit.REFUSED,
@@ -74,15 +76,5 @@ public final class RelabelCommand implements Callable<Integer> {
     }
     System.out.println("relabelled. On the other machines, add --id " + id);
     return Exit.DONE;
-  }
-
-  /** The data stays, so running clients may follow, as after a restore (I3). */
-  private ClusterId drawHeir() {
-    ClusterId id = ClusterId.draw(new SecureRandom(), System.currentTimeMillis());
-    return folders.stream()
-        .flatMap(folder -> DataFolder.clusterIdOf(folder).stream())
-        .findFirst()
-        .map(id::asHeirOf)
-        .orElse(id);
   }
 }

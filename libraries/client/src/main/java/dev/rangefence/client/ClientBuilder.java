@@ -267,7 +267,7 @@ public final class ClientBuilder {
     if (!followsSuccessor) {
       links.affiliation().keepOn(unused -> {}, clusterId);
     } else if (clusterId != null) {
-      links.affiliation().start(clusterId, System.currentTimeMillis());
+      links.affiliation().join(clusterId);
     }
   }
 

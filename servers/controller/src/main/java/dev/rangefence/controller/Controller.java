@@ -450,6 +450,7 @@ public final class Controller {
       absentVoters.onLead(replica.onEveryVoter(replica.point()));
       witness =
           new StorageWitness(
+              self.address(),
               new LeaderTerm(replica, loop),
               machine.state(),
               settings,

@@ -18,7 +18,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.testkit.SimClock;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
@@ -65,7 +64,6 @@ public final class DiskDisasters {
     this.world = world;
     this.random = world.random();
     this.cluster = new SimCluster(world, disk, new Tally());
-    cluster.controllers.forEach(this::setClock);
     SimProcess operator = world.process("operator", Role.CLIENT);
     this.admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
     List<RangefenceClient> clients = List.of(newClient("client-1"), newClient("client-2"));
@@ -158,7 +156,6 @@ public final class DiskDisasters {
       }
     }
     cluster.controllers.forEach(cluster::start);
-    cluster.controllers.forEach(this::setClock);
 
     run(random.nextInt(12_000));
     world.wires().heal();
@@ -184,7 +181,6 @@ public final class DiskDisasters {
     cluster.controllers.forEach(cluster::kill);
     rollBackTo(copy);
     cluster.controllers.forEach(cluster::start);
-    cluster.controllers.forEach(this::setClock);
     run(random.nextInt(12_000));
     world.wires().heal();
     awaitService();
@@ -218,7 +214,6 @@ public final class DiskDisasters {
     for (int elections = random.nextInt(1, 3); elections > 0; elections--) {
       cluster.controllers.forEach(cluster::kill);
       cluster.controllers.forEach(cluster::start);
-      cluster.controllers.forEach(this::setClock);
       run(random.nextInt(12_000));
     }
     cluster.silenceGroupsOf(null);
@@ -245,7 +240,6 @@ public final class DiskDisasters {
       cluster.useShortestLeaseTerm();
     }
     cluster.controllers.forEach(cluster::start);
-    cluster.controllers.forEach(this::setClock);
     run(12_000);
     world.wires().heal();
     awaitService();
@@ -261,7 +255,6 @@ public final class DiskDisasters {
     caches.forEach(cluster::kill);
     Runnable mount = cluster.unmountDisks();
     cluster.controllers.forEach(cluster::start);
-    cluster.controllers.forEach(this::setClock);
     if (random.nextBoolean()) {
       admin.withTimeout(Duration.ofSeconds(2)).create(false);
     }
@@ -273,7 +266,6 @@ public final class DiskDisasters {
     nodes.forEach(cluster::kill);
     mount.run();
     nodes.forEach(cluster::start);
-    cluster.controllers.forEach(this::setClock);
     awaitService();
   }
 
@@ -284,7 +276,6 @@ public final class DiskDisasters {
     cluster.replaceDisks();
     cluster.storage.forEach(cluster::start);
     cluster.controllers.forEach(cluster::start);
-    cluster.controllers.forEach(this::setClock);
     cluster.create(null);
     run(20_000);
   }
@@ -311,12 +302,6 @@ public final class DiskDisasters {
     counters.forEach(Counter::forgetAcknowledged);
     cluster.storage.forEach(cluster::start);
     cluster.create(origin);
-  }
-
-  /** A successor is known by the controllers' wall clocks, so here those roughly agree (I3). */
-  private void setClock(String controller) {
-    SimClock clock = cluster.process(controller).clock();
-    clock.stepWall(Duration.ofMillis(cluster.observer.clock().wallMillis() - clock.wallMillis()));
   }
 
   private void awaitService() {

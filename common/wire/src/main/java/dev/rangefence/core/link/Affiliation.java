@@ -91,6 +91,10 @@ public final class Affiliation {
     onlyHeirs = true;
   }
 
+  boolean followsOnlyHeirs() {
+    return onlyHeirs;
+  }
+
   boolean refusesDataOf(ClusterId theirs, ClusterId ours) {
     return onlyHeirs && !theirs.isHeirOf(ours);
   }
@@ -103,14 +107,6 @@ public final class Affiliation {
   public boolean join(ClusterId cluster) {
     change(null, cluster);
     return cluster.equals(id);
-  }
-
-  /**
-   * Joins {@code cluster} on a user's word that it is at work, so that no older one can succeed it.
-   */
-  public void start(ClusterId cluster, long wallMillis) {
-    join(cluster);
-    note(cluster, new SignOfLife(wallMillis, List.of()));
   }
 
   /** Replaces {@code from} by {@code to}. Does nothing if the id is no longer {@code from}. */

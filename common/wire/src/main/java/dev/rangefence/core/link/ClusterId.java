@@ -1,5 +1,6 @@
 package dev.rangefence.core.link;
 
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
@@ -9,30 +10,42 @@ import java.util.regex.Pattern;
  * One cluster, from its founding until its disks are wiped (I1). A name is not enough: two clusters
  * may share one, and so do a cluster and the one that is created in its place.
  *
- * @param foundedMillis the founder's wall clock, which tells a successor from a contemporary (I3)
- * @param random in an <em>heir</em>, its first 40 bits are a hash of the id of its origin
+ * <p>An id says where its cluster was founded, and from which other it was restored. Every
+ * handshake carries an id, so nobody has to store or relay either (I3).
+ *
+ * @param foundedMillis the founder's wall clock, which only helps to keep ids apart
+ * @param random drawn, but for the bits that hold hashes of the founder's address and of the origin
  */
 public record ClusterId(long foundedMillis, long random) {
   private static final Pattern TEXT = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}");
 
-  private static final long DRAWN_BITS_OF_AN_HEIR = (1 << 24) - 1;
+  private static final long ORIGIN_BITS = 0xffff_fff0_0000_0000L;
+  private static final long PLACE_BITS = 0x0000_000f_ffff_0000L;
 
   public static ClusterId draw(RandomGenerator random, long wallMillis) {
     return new ClusterId(wallMillis, random.nextLong());
   }
 
-  /**
-   * This id, marked as that of a cluster that was restored or relabelled from {@code origin}. Every
-   * handshake carries an id, so nobody has to store or relay where a cluster came from (I3).
-   */
+  /** This id, marked as drawn by the controller at {@code founder}. */
+  public ClusterId foundedAt(Address founder) {
+    return marked(PLACE_BITS, founder.toString());
+  }
+
+  public boolean wasFoundedAt(Address founder) {
+    return equals(foundedAt(founder));
+  }
+
+  /** This id, marked as that of a cluster that is restored from {@code origin}. */
   public ClusterId asHeirOf(ClusterId origin) {
-    long hash = Key.of(origin.toString()).position();
-    return new ClusterId(
-        foundedMillis, (hash & ~DRAWN_BITS_OF_AN_HEIR) | (random & DRAWN_BITS_OF_AN_HEIR));
+    return marked(ORIGIN_BITS, origin.toString());
   }
 
   public boolean isHeirOf(ClusterId origin) {
     return equals(asHeirOf(origin));
+  }
+
+  private ClusterId marked(long bits, String text) {
+    return new ClusterId(foundedMillis, (Key.of(text).position() & bits) | (random & ~bits));
   }
 
   public static boolean isId(String text) {

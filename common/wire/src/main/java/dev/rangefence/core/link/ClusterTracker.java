@@ -26,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  * <p>One address proves nothing, since a node of another cluster may have taken it over. So the
  * tracker counts answers. While its cluster shows new signs of life it asks one node a second, and
  * otherwise all that it knows of. It moves on only to a <em>successor</em> (I3): a cluster that has
- * more of those addresses than its own has, and that was founded after its own was last seen at
- * work. Two clusters that ever ran side by side never pass for each other, whatever addresses they
- * swap. A client also requires that the successor was restored from its own cluster. A process
- * whose id is on disk never moves, and only says what it has found. One loop only.
+ * more of those addresses than its own has, and whose founder had the address of one of its own
+ * controllers. So two clusters that were founded side by side never pass for each other, whatever
+ * addresses they swap, and no clock is asked. A client also requires that the successor was
+ * restored from its own cluster. A process whose id is on disk never moves, and only says what it
+ * has found. One loop only.
  */
 public final class ClusterTracker implements AutoCloseable {
   private static final Logger LOG = Log.named(ClusterTracker.class.getName());
@@ -45,9 +46,6 @@ public final class ClusterTracker implements AutoCloseable {
 
   /** Signs of life are passed on from node to node, so an answer may well repeat the last. */
   private static final int MAX_ANSWERS_WITHOUT_NEWS = 2;
-
-  /** How long a sign of life may take to reach a node that is asked. */
-  private static final Duration RELAY_TIME = Duration.ofSeconds(3);
 
   /** The most addresses of each kind that one count asks. */
   public static final int SAMPLE = 5;
@@ -72,8 +70,6 @@ public final class ClusterTracker implements AutoCloseable {
   private int answersWithoutNews;
   private int firstSeed;
   private long newsMillis;
-  private long newsNanos;
-  private @Nullable Count previous;
   private Timer next = Timer.NONE;
   private boolean closed;
   private volatile @Nullable String trouble;
@@ -87,7 +83,6 @@ public final class ClusterTracker implements AutoCloseable {
     this.loop = loop;
     this.seeds = List.copyOf(seeds);
     this.follower = follower;
-    this.newsNanos = loop.clock().nanos();
     loop.execute(this::ask);
   }
 
@@ -161,7 +156,6 @@ public final class ClusterTracker implements AutoCloseable {
     answersWithoutNews++;
     if (affiliation.signOfLife().wallMillis() != newsMillis) {
       newsMillis = affiliation.signOfLife().wallMillis();
-      newsNanos = loop.clock().nanos();
       answersWithoutNews = 0;
     }
     contact = answersWithoutNews <= MAX_ANSWERS_WITHOUT_NEWS ? newest : null;
@@ -182,7 +176,7 @@ public final class ClusterTracker implements AutoCloseable {
       report(null);
     } else if (leading.size() > 1) {
       report("the addresses " + seeds + " belong to different clusters: " + leading);
-    } else if (ours != null && !mayFollow(leading.get(0), ours, count)) {
+    } else if (ours != null && !mayFollow(leading.get(0), ours)) {
       report(strangers(leading.get(0), ours));
       displaced = 2 * most > Math.min(seeds.size(), SAMPLE);
     } else {
@@ -196,40 +190,20 @@ public final class ClusterTracker implements AutoCloseable {
     }
   }
 
-  private boolean mayFollow(ClusterId theirs, ClusterId ours, Count count) {
-    return !affiliation.isFixed()
-        && !affiliation.refusesDataOf(theirs, ours)
-        && succeeds(theirs, ours, count);
-  }
-
-  private boolean succeeds(ClusterId theirs, ClusterId ours, Count count) {
-    return theirs.foundedMillis()
-            > Math.max(ours.foundedMillis(), affiliation.signOfLife().wallMillis())
-        || (previous != null && isYoungerThanTheSilence(theirs, previous, count));
+  private boolean mayFollow(ClusterId theirs, ClusterId ours) {
+    return !affiliation.isFixed() && !affiliation.refusesDataOf(theirs, ours) && succeeds(theirs);
   }
 
   /**
-   * Compares no two clusters' clocks. A sign that came to a node between two counts is fresh, and
-   * so tells its cluster's age. That is set against the time since ours was last heard at work,
-   * less a tenth for drift.
+   * A cache server's seeds are its controllers. A client's may be wrong, and then only what its own
+   * cluster has told it keeps it from a copy that was restored elsewhere.
    */
-  private boolean isYoungerThanTheSilence(ClusterId theirs, Count earlier, Count later) {
-    Duration silence =
-        Duration.ofNanos((earlier.startNanos - newsNanos) / 10 * 9).minus(RELAY_TIME);
-    for (Map.Entry<Address, ClusterQuery.Member> answer : later.answers.entrySet()) {
-      ClusterQuery.Member before = earlier.answers.get(answer.getKey());
-      long signMillis = answer.getValue().alive().wallMillis();
-      long ageMillis = signMillis - theirs.foundedMillis();
-      if (before != null
-          && theirs.equals(before.cluster())
-          && theirs.equals(answer.getValue().cluster())
-          && signMillis > before.alive().wallMillis()
-          && ageMillis >= 0
-          && ageMillis < silence.toMillis()) {
-        return true;
-      }
-    }
-    return false;
+  private boolean succeeds(ClusterId theirs) {
+    return affiliation
+        .controllers()
+        .and(affiliation.followsOnlyHeirs() ? List.of() : seeds)
+        .stream()
+        .anyMatch(theirs::wasFoundedAt);
   }
 
   private String strangers(ClusterId theirs, ClusterId ours) {
@@ -256,7 +230,6 @@ public final class ClusterTracker implements AutoCloseable {
   /** One question to some addresses, which ends early once most of them agree on a first id. */
   private final class Count {
     private final List<Address> asked;
-    private final long startNanos = loop.clock().nanos();
     private final boolean ofEveryone = contact == null;
     private final Map<Address, ClusterQuery.Member> answers = new LinkedHashMap<>();
     private final Map<ClusterId, Integer> votes = new LinkedHashMap<>();
@@ -328,7 +301,6 @@ public final class ClusterTracker implements AutoCloseable {
       if (ofEveryone) {
         judge(this);
       }
-      previous = this;
       if (first) {
         hear(answers);
       }

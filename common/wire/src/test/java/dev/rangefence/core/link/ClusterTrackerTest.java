@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterTrackerTest {
   private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
@@ -117,10 +116,34 @@ class ClusterTrackerTest {
   @Test
   void aClientDoesNotFollowACopyThatWasRestoredForADrillWhileItsClusterWorked() {
     trackAsAClient();
-    ClusterId drill = found().asHeirOf(ours);
+    ClusterId drill = foundElsewhere().asHeirOf(ours);
     world.runFor(Duration.ofSeconds(3));
 
     replaceWith(() -> drill);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+  }
+
+  @Test
+  void aClientDoesNotFollowACopyForADrillWhoseClocksAreAnHourAhead() {
+    trackAsAClient();
+    skew = Duration.ofHours(1);
+    ClusterId drill = foundElsewhere().asHeirOf(ours);
+    world.runFor(Duration.ofSeconds(3));
+
+    replaceWith(() -> drill);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+  }
+
+  @Test
+  void aClientThatWasGivenAnIdAndTheAddressesOfACopyDoesNotFollowThat() {
+    affiliation.followOnlyHeirs();
+    affiliation.join(ours);
+    ClusterId copy = found().asHeirOf(ours);
+    NODES.forEach(node -> start(node, copy));
+
+    track(NODES);
 
     assertThat(affiliation.id()).isEqualTo(ours);
   }
@@ -145,7 +168,7 @@ class ClusterTrackerTest {
     NODES.forEach(node -> start(node, ours));
     track(NODES);
     skew = Duration.ofHours(-1);
-    ClusterId contemporary = found();
+    ClusterId contemporary = foundElsewhere();
     world.runFor(Duration.ofSeconds(3));
 
     NODES.forEach(node -> world.process(node, Role.CONTROLLER).crash());
@@ -157,10 +180,10 @@ class ClusterTrackerTest {
   }
 
   @Test
-  void aContemporaryThatStoppedWorkingWhileYoungDoesNotPassForYoung() {
+  void aContemporaryThatStoppedWorkingWhileYoungIsNotFollowed() {
     NODES.forEach(node -> start(node, ours));
     track(NODES);
-    ClusterId contemporary = found();
+    ClusterId contemporary = foundElsewhere();
     var lastSign = new Affiliation.SignOfLife(contemporary.foundedMillis() + 1, List.of());
     world.runFor(Duration.ofSeconds(3));
 
@@ -176,9 +199,6 @@ class ClusterTrackerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a successor whose clocks are behind is not followed if it came within seconds",
-      withExceptions = AssertionError.class)
   void aSuccessorWhoseClocksAreAnHourBehindIsFollowedHoweverSoonItCame() {
     NODES.forEach(node -> start(node, ours));
     track(NODES);
@@ -195,7 +215,7 @@ class ClusterTrackerTest {
   void aClusterThatRanBesideOursIsNotFollowedThoughItTakesEveryAddress() {
     NODES.forEach(node -> start(node, ours));
     ClusterTracker tracker = track(NODES);
-    ClusterId contemporary = found();
+    ClusterId contemporary = foundElsewhere();
     world.runFor(Duration.ofSeconds(3));
 
     NODES.forEach(node -> start(node, contemporary));
@@ -253,8 +273,17 @@ class ClusterTrackerTest {
   }
 
   private ClusterId found() {
+    return foundAt("node-2");
+  }
+
+  private ClusterId foundElsewhere() {
+    return foundAt("other-node");
+  }
+
+  private ClusterId foundAt(String node) {
     world.runFor(Duration.ofMillis(10));
-    return ClusterId.draw(world.random(), client.clock().wallMillis() + skew.toMillis());
+    return ClusterId.draw(world.random(), client.clock().wallMillis() + skew.toMillis())
+        .foundedAt(SimWorld.addressOf(node));
   }
 
   /** Starts a controller of {@code cluster} that is at work for as long as it runs. */

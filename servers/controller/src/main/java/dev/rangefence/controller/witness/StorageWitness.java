@@ -11,6 +11,7 @@ import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.Doubts;
 import dev.rangefence.controller.state.Halt;
 import dev.rangefence.controller.witness.TokenSearch.Findings;
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Causes;
@@ -106,6 +107,7 @@ public final class StorageWitness {
     boolean hasSeenThemWork();
   }
 
+  private final Address self;
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final ControllerSettings settings;
@@ -136,6 +138,7 @@ public final class StorageWitness {
 
   /** {@code term} must be its own: the witness outlasts the leaders that it vouches for. */
   public StorageWitness(
+      Address self,
       LeaderTerm leaderTerm,
       ControllerState state,
       ControllerSettings settings,
@@ -143,6 +146,7 @@ public final class StorageWitness {
       StorageSurvey survey,
       Store store,
       Listener listener) {
+    this.self = self;
     this.leaderTerm = leaderTerm;
     this.state = state;
     this.settings = settings;
@@ -355,7 +359,7 @@ public final class StorageWitness {
 
   private ClusterId drawId(AdminMessage.@Nullable Founding given) {
     Loop loop = leaderTerm.loop();
-    ClusterId id = ClusterId.draw(loop.random(), loop.clock().wallMillis());
+    ClusterId id = ClusterId.draw(loop.random(), loop.clock().wallMillis()).foundedAt(self);
     return given instanceof AdminMessage.CreateHeir heir ? id.asHeirOf(heir.origin()) : id;
   }
 
