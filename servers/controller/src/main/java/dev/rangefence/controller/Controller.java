@@ -400,13 +400,14 @@ public final class Controller {
 
   private AdminMessage create(AdminMessage.Founding word, StorageWitness leading) {
     String waitingFor = leading.waitingFor();
-    if (leading.awaitsWord()) {
+    boolean agrees = machine.state().closed() == word.closed();
+    if (leading.awaitsWord() && (agrees || witnessState().cluster() == null)) {
       leading.create(word);
       return new NotYet("the cluster is being created", true);
-    } else if (waitingFor != null) {
+    } else if (waitingFor != null && !leading.awaitsWord()) {
       return new NotYet(waitingFor, false);
     }
-    return machine.state().closed() == word.closed()
+    return agrees
         ? new AdminMessage.Done()
         : new Refused(
             "there is a cluster already, which is " + (word.closed() ? "open" : "closed"));

@@ -1,30 +1,57 @@
 package dev.rangefence.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.store.MemoryStorage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The controllers' disks go back to each moment of the founding, beside empty storage (I8). */
+/**
+ * The controllers' disks go back into the founding, beside empty storage that answers, as a new
+ * database does (I8). {@code DiskDisastersTest} has every moment, on storage nodes.
+ */
 class SecondFoundingTest extends Story {
+  /** The log's length before the entry that ends the founding. */
+  private static final int UNFINISHED = 2;
+
   @Test
-  @ExpectedToFail(
-      value = "disks that go back to just after the word look like a crash at that moment",
-      withExceptions = AssertionError.class)
   void oneWordFoundsOneCluster() {
-    long founded = cluster.group().end().index();
-    for (long entries = 0; entries <= founded; entries++) {
-      open(folder.resolve("back-to-" + entries), settings());
-      List.of(a, b, c).forEach(owner -> owner.process.crash());
-      cluster.storage = new MemoryStorage();
-      cluster.tablets.highest.clear();
-      restore(entries);
-      List.of(a, b, c).forEach(owner -> cluster.startOwner(owner.name()));
-      cluster.runFor(seconds(20));
+    for (long entries = 0; entries <= UNFINISHED; entries++) {
+      goBackTo(entries);
 
       assertThat(cluster.takesWrites(POSITION)).as("serves, with %d entries", entries).isFalse();
     }
+  }
+
+  @Test
+  void aFoundingThatWasInterruptedEndsOnASecondWord() {
+    goBackTo(UNFINISHED);
+    assertThat(cluster.running.get(cluster.leader()).witnessState().cluster()).isNotNull();
+    assertThat(cluster.await(cluster.admin.isCreated())).isFalse();
+
+    cluster.await(cluster.admin.withTimeout(seconds(30)).create(false));
+    cluster.settle(seconds(30));
+
+    assertThat(cluster.takesWrites(POSITION)).isTrue();
+  }
+
+  @Test
+  void aFoundingThatWasInterruptedIsNotEndedByAnotherKindOfCommand() {
+    goBackTo(UNFINISHED);
+
+    assertThatThrownBy(() -> cluster.await(cluster.admin.create(true)))
+        .hasMessageContaining("a cluster already, which is open");
+    assertThat(cluster.await(cluster.admin.isCreated())).isFalse();
+  }
+
+  private void goBackTo(long entries) {
+    open(folder.resolve("back-to-" + entries), settings());
+    List.of(a, b, c).forEach(owner -> owner.process.crash());
+    cluster.storage = new MemoryStorage();
+    cluster.tablets.highest.clear();
+    restore(entries);
+    List.of(a, b, c).forEach(owner -> cluster.startOwner(owner.name()));
+    cluster.runFor(seconds(20));
   }
 }

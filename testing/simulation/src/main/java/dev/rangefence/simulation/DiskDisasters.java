@@ -72,6 +72,14 @@ public final class DiskDisasters {
     }
   }
 
+  /** A client that starts anew joins whichever cluster answers. */
+  private void restartClients() {
+    List<RangefenceClient> clients = List.of(newClient("client-1"), newClient("client-2"));
+    for (int i = 0; i < counters.size(); i++) {
+      counters.get(i).use(clients.get(i % 2), clients.get((i + 1) % 2));
+    }
+  }
+
   /** Says what {@code seed} breaks, or null. It takes only JDK types, for other class loaders. */
   public static @Nullable String failureOf(long seed) {
     return failureOf(
@@ -113,6 +121,11 @@ public final class DiskDisasters {
   /** For such nodes, on which somebody creates a cluster while the clients run (I3). */
   public static @Nullable String failureWithAMistakenCreation(long seed) {
     return failureOf(seed, DiskDisasters::createByMistake);
+  }
+
+  /** For controllers that are as they were at some moment of the founding, beside empty storage. */
+  public static @Nullable String failureWithASecondFounding(long seed) {
+    return failureOf(seed, DiskDisasters::goBackIntoTheFounding);
   }
 
   private static @Nullable String failureOf(long seed, Consumer<DiskDisasters> story) {
@@ -261,12 +274,32 @@ public final class DiskDisasters {
     run(2500);
     cluster.storage.forEach(cluster::start);
     caches.forEach(cluster::start);
+    if (random.nextBoolean()) {
+      restartClients();
+    }
     run(6000 + random.nextInt(9000));
 
     nodes.forEach(cluster::kill);
     mount.run();
     nodes.forEach(cluster::start);
     awaitService();
+  }
+
+  /** Disks that go back to a moment are just as a crash at that moment leaves them. */
+  private void goBackIntoTheFounding() {
+    world.runFor(Duration.ofMillis(random.nextInt(6000)));
+    world.process("founder", Role.CLIENT).crash();
+    Stream.of(cluster.controllers, cluster.storage, cluster.caches)
+        .flatMap(List::stream)
+        .forEach(cluster::kill);
+    cluster.raft.wipeWithTheirGroups(cluster.storage);
+    cluster.storage.forEach(cluster::forgetLabel);
+    counters.forEach(Counter::ruleOutAbsence);
+    Stream.of(cluster.controllers, cluster.storage, cluster.caches)
+        .flatMap(List::stream)
+        .forEach(cluster::start);
+    restartClients();
+    run(20_000);
   }
 
   private void createByMistake() {
@@ -351,8 +384,8 @@ public final class DiskDisasters {
     final Key key;
     long sent;
     long read;
-    private final RangefenceClient writer;
-    private final RangefenceClient reader;
+    private RangefenceClient writer;
+    private RangefenceClient reader;
     private final Map<Version, Long> valueOfVersion = new HashMap<>();
     private CompletableFuture<?> write = completedFuture(null);
     private CompletableFuture<?> reading = completedFuture(null);
@@ -364,6 +397,18 @@ public final class DiskDisasters {
       this.key = key;
       this.writer = writer;
       this.reader = reader;
+    }
+
+    void use(RangefenceClient newWriter, RangefenceClient newReader) {
+      writer = newWriter;
+      reader = newReader;
+      write = completedFuture(null);
+      reading = completedFuture(null);
+    }
+
+    /** The key had a value in a history that the disks have lost. */
+    void ruleOutAbsence() {
+      superseded.add(Version.ABSENT);
     }
 
     void step() {

@@ -155,6 +155,21 @@ class DiskDisastersTest {
   }
 
   @Test
+  void controllersThatGoBackIntoTheFoundingServeNothingFromEmptyStorage() {
+    Seeds.assertAllHold(SEEDS / 2, DiskDisasters::failureWithASecondFounding);
+  }
+
+  @Test
+  void withAWordThatOutlivesItsLeaderASecondFoundingCallsEveryKeyAbsent() {
+    assertCaught(
+        "failureWithASecondFounding",
+        "gave the old",
+        "controller.witness.StorageWitness",
+        "mayFinishFounding",
+        code -> code.iconst_1().ireturn());
+  }
+
+  @Test
   void runningClientsTakeNoAnswerFromAClusterThatWasCreatedByMistake() {
     Seeds.assertAllHold(SEEDS / 4, DiskDisasters::failureWithAMistakenCreation);
   }

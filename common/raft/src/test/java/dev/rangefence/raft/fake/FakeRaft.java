@@ -74,6 +74,12 @@ public final class FakeRaft {
     node.destroy(FakeNode.OTHER_FILES);
   }
 
+  /** Wipes every node of some groups, whose logs are then gone until they are founded anew. */
+  public void wipeWithTheirGroups(List<String> names) {
+    names.forEach(name -> nodes.get(name).storedGroups().forEach(groups::remove));
+    names.forEach(this::wipe);
+  }
+
   /** Where a node may keep files of its own, until it is wiped. */
   public Path folderOf(String name) {
     return nodes.get(name).folder(FakeNode.OTHER_FILES);

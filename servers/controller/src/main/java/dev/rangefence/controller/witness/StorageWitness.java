@@ -51,7 +51,9 @@ import org.jspecify.annotations.Nullable;
  * answers (I7). Only founding, recovering and ending a halt need an answer from every group.
  *
  * <p>Nodes that have lost their disks look just like new ones, so only an operator can say that
- * there is no cluster yet (I8). That word is used by the next look, or not at all.
+ * there is no cluster yet (I8). That word is used by the next look, or not at all. Disks that have
+ * gone back to just after it look like a crash at that moment, so a leader that finds a founding
+ * unfinished waits for the word again.
  *
  * <p>A halt is written to the log, so that every controller reports it. It lasts only as long as
  * its cause: no token is issued meanwhile, so waiting cannot hide it.
@@ -120,6 +122,7 @@ public final class StorageWitness {
   private @Nullable Recovery recovery;
   private AdminMessage.@Nullable Founding word;
   private volatile boolean awaitsWord;
+  private boolean tookWord;
   private boolean recoveryWanted;
   private boolean vouched;
   private boolean looking;
@@ -273,7 +276,8 @@ public final class StorageWitness {
     leaveFormerDatabase()
         .thenCompose(_ -> survey.survey(ours))
         .thenComposeAsync(
-            found -> ours == null ? identify(found, given) : examine(ours, found), leaderTerm::soon)
+            found -> ours == null ? identify(found, given) : examine(ours, found, given),
+            leaderTerm::soon)
         .whenCompleteAsync(
             (_, failure) -> {
               looking = false;
@@ -349,8 +353,7 @@ public final class StorageWitness {
     ClusterId id = found.cluster() != null ? found.cluster() : drawId(given);
     LOG.log(Level.INFO, "the cluster's id is " + id);
     foundNanos = leaderTerm.nanos();
-    awaitsWord = false;
-    waitingFor = "storage has yet to answer";
+    takeWord();
     return commit(
         found.used()
             ? new Command.Identify(id, false)
@@ -361,6 +364,16 @@ public final class StorageWitness {
     Loop loop = leaderTerm.loop();
     ClusterId id = ClusterId.draw(loop.random(), loop.clock().wallMillis()).foundedAt(self);
     return given instanceof AdminMessage.CreateHeir heir ? id.asHeirOf(heir.origin()) : id;
+  }
+
+  private void takeWord() {
+    tookWord = true;
+    awaitsWord = false;
+    waitingFor = "storage has yet to answer";
+  }
+
+  private boolean mayFinishFounding() {
+    return tookWord || !state.witnessState().storageIsNew();
   }
 
   private static boolean isWord(AdminMessage.@Nullable Founding given) {
@@ -379,16 +392,18 @@ public final class StorageWitness {
     return completedFuture(null);
   }
 
-  private CompletableFuture<Void> examine(ClusterId ours, StorageSurvey.Finding found) {
+  private CompletableFuture<Void> examine(
+      ClusterId ours, StorageSurvey.Finding found, AdminMessage.@Nullable Founding given) {
     boolean onRecord = survey.disputed().orElse(state.witnessState().halt() == Halt.OTHER_STORAGE);
     boolean trusted = ours.equals(found.cluster()) && !disputed && !onRecord;
     disputed = false;
     return trusted
-        ? TokenSearch.run(store, state, vouched).thenComposeAsync(this::judge, leaderTerm::soon)
+        ? TokenSearch.run(store, state, vouched)
+            .thenComposeAsync(tokens -> judge(tokens, given), leaderTerm::soon)
         : halt(Halt.OTHER_STORAGE);
   }
 
-  private CompletableFuture<Void> judge(Findings found) {
+  private CompletableFuture<Void> judge(Findings found, AdminMessage.@Nullable Founding given) {
     Halt halt = state.witnessState().halt();
     boolean rebuilding = recoveryWanted || halt == Halt.REBUILDING;
     if (vouched && !sawAll && !isBehind(found)) {
@@ -406,7 +421,11 @@ public final class StorageWitness {
       if (!state.witnessState().storageIsNew() && !state.closed()) {
         // It has never served, and the lost controllers alone knew whether it was to be loaded.
         return commit(new Command.SetClosed(true));
-      } else if (!hasOutlastedEarlierLeases()) {
+      } else if (!mayFinishFounding() && !isWord(given)) {
+        return awaitWord();
+      }
+      takeWord();
+      if (!hasOutlastedEarlierLeases()) {
         waitingFor = "waiting out the leases of any cluster that was here before";
         return completedFuture(null);
       }
@@ -485,6 +504,7 @@ public final class StorageWitness {
 
   private CompletableFuture<Void> halt(Halt cause) {
     vouched = false;
+    tookWord = false;
     awaitsWord = false;
     recoveryWanted = false;
     waitingFor = cause.advice();
