@@ -155,7 +155,7 @@ class TwoHistoriesIT {
 
     startOn(Map.of(keeper, older));
 
-    assertHaltedFor("(storage-3) has the data of an older cluster");
+    assertHaltedFor("(storage-3) has the data of another cluster");
     assertThat(keeper.problems()).anyMatch(problem -> problem.contains("so keep it"));
     cli.run("disown").exits(Exit.REFUSED);
     cli.ok("disown", "--yes");

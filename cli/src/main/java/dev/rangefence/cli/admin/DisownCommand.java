@@ -10,9 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** The operator's word that the controllers' history is the one to go on with (G18). */
-@Command(
-    name = "disown",
-    description = "Go on without the data of an older cluster, or of another history.")
+@Command(name = "disown", description = "Go on without the data of another cluster or history.")
 public final class DisownCommand extends TargetedCommand {
 
   @Mixin private Confirmation confirmation;
@@ -25,7 +23,7 @@ public final class DisownCommand extends TargetedCommand {
     if (dispute.evidence().isEmpty()) {
       throw new CommandFailure(
           Exit.REFUSED,
-          "the controllers know of no older cluster and of no other history's groups, so nothing"
+          "the controllers know of no other cluster and of no other history's groups, so nothing"
               + " was changed");
     }
     confirmation.require(

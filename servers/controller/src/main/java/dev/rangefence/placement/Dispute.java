@@ -2,7 +2,6 @@ package dev.rangefence.placement;
 
 import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupPoint;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,10 +30,8 @@ record Dispute(List<Fate> groups, @Nullable Predecessor older) {
     List<String> parts = new ArrayList<>();
     if (older != null) {
       parts.add(
-          "this cluster was created empty, but a storage node%s has the data of an older cluster, founded at %s. Keep that node's folder, and see \"A cluster created by mistake\" in deployment.md. To go on without its keys, run 'rangefence disown'"
-              .formatted(
-                  named(witnesses.apply(Predecessor.GROUP)),
-                  Instant.ofEpochMilli(older.foundedMillis())));
+          "this cluster was created empty, but a storage node%s has the data of another cluster. Keep that node's folder, and see \"A cluster created by mistake\" in deployment.md. To go on without its keys, run 'rangefence disown'"
+              .formatted(named(witnesses.apply(Predecessor.GROUP))));
     }
     if (!groups.isEmpty()) {
       parts.add(

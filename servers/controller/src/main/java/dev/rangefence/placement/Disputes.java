@@ -20,6 +20,7 @@ import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +30,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for signs of another history than the plan's, for one term, and puts them on record (G18).
@@ -58,7 +58,10 @@ final class Disputes {
 
   private final Set<Integer> seenByStorage = new TreeSet<>();
   private final Map<Integer, Objection> objections = new TreeMap<>();
-  private @Nullable String predecessorsNode;
+
+  /** The other clusters that are heard and not disowned, each with one of its nodes. */
+  private final Map<ClusterId, String> predecessors = new LinkedHashMap<>();
+
   private boolean checking;
 
   Disputes(PlacementLeader leader, Clock clock) {
@@ -170,13 +173,25 @@ final class Disputes {
     raise(new Predecessor(Predecessor.Standing.AWAITED, 0).asPoint());
   }
 
-  /** Takes the word of a storage node that has the data of an older cluster. */
+  /**
+   * Takes the word of a storage node that has another cluster's data. Which of the two is older is
+   * not asked, since only their founders' clocks could say.
+   */
   void hearPredecessor(String node, ClusterId cluster) {
-    if (plan.predecessor().standing() != Predecessor.Standing.IGNORED
-        && cluster.foundedMillis() >= plan.predecessor().foundedMillis()) {
-      predecessorsNode = node;
-      raise(new Predecessor(Predecessor.Standing.HEARD, cluster.foundedMillis()).asPoint());
+    Predecessor known = plan.predecessor();
+    predecessors.keySet().removeIf(this::isDisowned);
+    if (known.standing() != Predecessor.Standing.IGNORED && !isDisowned(cluster)) {
+      boolean unheard = predecessors.put(cluster, node) == null;
+      if (unheard || known.standing() != Predecessor.Standing.HEARD) {
+        raise(known.withAnotherHeard().asPoint());
+      }
     }
+  }
+
+  private boolean isDisowned(ClusterId cluster) {
+    Fate disowned = Predecessor.disowned(cluster);
+    return plan.fateOf(disowned.group()).equals(disowned)
+        || plan.predecessor().hasDisowned(cluster);
   }
 
   /** Goes on with the plan's history. The other's groups end, and so their files are set aside. */
@@ -196,10 +211,11 @@ final class Disputes {
       steps.add(raise(fate.then(Fate.Kind.DISOWNED).asPoint()));
     }
     if (dispute.older() != null) {
+      predecessors.keySet().stream()
+          .map(it -> raise(Predecessor.disowned(it).asPoint()))
+          .forEach(steps::add);
       steps.add(
-          raise(
-              new Predecessor(Predecessor.Standing.DISOWNED, dispute.older().foundedMillis())
-                  .asPoint()));
+          raise(new Predecessor(Predecessor.Standing.DISOWNED, dispute.older().round()).asPoint()));
     }
     return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
   }
@@ -222,8 +238,9 @@ final class Disputes {
   List<String> witnessesOf(int group) {
     return Stream.concat(
             reports.holders().getOrDefault(group, List.of()).stream(),
-            Stream.ofNullable(
-                group == Predecessor.GROUP ? predecessorsNode : usedByCaches.get(group)))
+            group == Predecessor.GROUP
+                ? predecessors.values().stream()
+                : Stream.ofNullable(usedByCaches.get(group)))
         .toList();
   }
 

@@ -213,10 +213,7 @@ public final class Placement implements AutoCloseable {
     PlacementLeader leading = leader;
     ClusterId ours = network.affiliation().id();
     ClusterId theirs = node.clusterId();
-    if (leading != null
-        && ours != null
-        && theirs != null
-        && theirs.foundedMillis() < ours.foundedMillis()) {
+    if (leading != null && ours != null && theirs != null && !theirs.equals(ours)) {
       leading.disputes.hearPredecessor(node.name(), theirs);
     }
     return completedFuture(new FormerCluster.Heard());

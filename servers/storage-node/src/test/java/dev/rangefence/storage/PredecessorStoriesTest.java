@@ -26,9 +26,6 @@ final class PredecessorStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the founders' clocks say which cluster is the older one",
-      withExceptions = AssertionError.class)
   void aClusterThatHearsItsPredecessorStopsThoughItsClocksWereSetBack() {
     assertThat(stopsIfCreatedAfter(Duration.ofDays(-1))).isTrue();
   }
@@ -50,16 +47,42 @@ final class PredecessorStoriesTest {
     assertThat(stopsIfCreatedAfter(Duration.ofDays(1), storage)).isTrue();
   }
 
+  @Test
+  void disowningOneClusterDisownsNoOtherWhateverTheirClocksSaid() {
+    SimStorage storage = new SimStorage(1, folder).up();
+    joinAMistakenCluster(Duration.ofDays(1), storage);
+    ClusterId forgotten = ClusterId.draw(storage.world.random(), FOUNDED_MILLIS);
+    assertThat(stopsAtANodeOf(forgotten, storage)).isTrue();
+
+    storage.world.await(storage.admin.dispute().thenCompose(storage.admin::disown));
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    storage.settle();
+    joinAMistakenCluster(Duration.ofDays(1), storage);
+
+    assertThat(stopsAtANodeOf(forgotten, storage)).isFalse();
+    assertThat(stopsAtANodeOf(ClusterId.draw(storage.world.random(), FOUNDED_MILLIS - 1), storage))
+        .isTrue();
+  }
+
   private boolean stopsIfCreatedAfter(Duration byItsClocks) {
     return stopsIfCreatedAfter(byItsClocks, new SimStorage(1, folder).up());
   }
 
   private static boolean stopsIfCreatedAfter(Duration byItsClocks, SimStorage storage) {
-    SimWorld world = storage.world;
-    ClusterId mistaken = ClusterId.draw(world.random(), FOUNDED_MILLIS + byItsClocks.toMillis());
+    joinAMistakenCluster(byItsClocks, storage);
+    return stopsAtANodeOf(ClusterId.draw(storage.world.random(), FOUNDED_MILLIS), storage);
+  }
+
+  private static void joinAMistakenCluster(Duration younger, SimStorage storage) {
+    ClusterId mistaken = new ClusterId(FOUNDED_MILLIS + younger.toMillis(), 1);
     storage.processes.values().forEach(process -> process.affiliation().join(mistaken));
+  }
+
+  private static boolean stopsAtANodeOf(ClusterId other, SimStorage storage) {
+    SimWorld world = storage.world;
     SimProcess node = world.process("storage-4", Role.STORAGE);
-    node.affiliation().keepOn(_ -> {}, ClusterId.draw(world.random(), FOUNDED_MILLIS));
+    node.affiliation().keepOn(_ -> {}, other);
     Caller<FormerCluster> caller = new Caller<>(node, FormerCluster.PROTOCOL, node.loop());
     Duration patience = Duration.ofSeconds(5);
 

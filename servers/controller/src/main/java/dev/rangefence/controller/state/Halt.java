@@ -16,7 +16,7 @@ public enum Halt {
   /** Storage has another id, or none, or a group of it has two histories. */
   OTHER_STORAGE(
       "storage is empty or another cluster's, or its disks are from two histories. If a"
-          + " node's health names two histories or an older cluster, do as it says and leave the"
+          + " node's health names two histories or another cluster, do as it says and leave the"
           + " controllers alone. Otherwise bring back the storage that these controllers ran on,"
           + " or wipe the controllers' folders to start again with what is there"),
 
