@@ -130,6 +130,11 @@ final class HostSurvey {
     return answers.stream().filter(each -> !each.timeline().isEmpty()).max(BY_PROGRESS);
   }
 
+  /** What the host has replayed, if it is a standby with this cluster's tables. */
+  static Optional<CommitLevel> levelOfStandby(Hosts hosts, int host, ClusterId id) {
+    return Optional.of(ask(hosts, host, id)).filter(Answer::isStandby).map(Answer::level);
+  }
+
   private static Answer ask(Hosts hosts, int host, ClusterId id) {
     try (Connection connection = hosts.connectToAsk(host);
         PreparedStatement query = SessionSettings.query(connection, QUERY)) {

@@ -12,8 +12,11 @@ import dev.rangefence.store.history.Sighting.Instance;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -25,6 +28,7 @@ import java.util.stream.IntStream;
  */
 final class OtherPrimaries {
   private static final long PAUSE_SECONDS = 1;
+  private static final String IS_A_STANDBY = "RF001";
 
   @FunctionalInterface
   private interface Question {
@@ -33,6 +37,9 @@ final class OtherPrimaries {
 
   /** The hosts that the latest search found to be primaries with this cluster's tables. */
   private final Set<String> primaries = new ConcurrentSkipListSet<>();
+
+  /** What each standby had when a search last met it. */
+  private final Map<String, CommitLevel> standbys = new ConcurrentSkipListMap<>();
 
   private final Hosts hosts;
   private final Runnable reconnect;
@@ -144,6 +151,7 @@ final class OtherPrimaries {
   }
 
   private void ask(int host, ClusterId id, Question question, CompletableFuture<Boolean> turned) {
+    Optional<CommitLevel> replayed = Optional.empty();
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
       if (History.lookOnce(connection, id) instanceof Instance found) {
@@ -155,7 +163,13 @@ final class OtherPrimaries {
       }
     } catch (SQLException downOrAStandby) {
       primaries.remove(hosts.nameOf(host));
+      if (IS_A_STANDBY.equals(downOrAStandby.getSQLState())) {
+        replayed = HostSurvey.levelOfStandby(hosts, host, id);
+      }
     }
+    replayed.ifPresentOrElse(
+        level -> standbys.put(hosts.nameOf(host), level),
+        () -> standbys.remove(hosts.nameOf(host)));
   }
 
   private void turnTo(int host) {
@@ -169,6 +183,14 @@ final class OtherPrimaries {
         .filter(each -> !each.equals(hosts.nameInUse()))
         .map(each -> ". " + each + " is a primary too. " + adviceOn(each))
         .collect(joining());
+  }
+
+  /** A standby that the latest search found to have {@code level}. */
+  Optional<String> standbyWith(CommitLevel level) {
+    return standbys.entrySet().stream()
+        .filter(standby -> standby.getValue().covers(level))
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   static String adviceOn(String host) {

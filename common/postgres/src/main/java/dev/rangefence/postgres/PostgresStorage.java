@@ -278,6 +278,10 @@ public final class PostgresStorage implements ExternalStorage {
         host, wanted, lanes().gate, connection -> History.look(connection, cluster, id));
   }
 
+  Optional<String> standbyWith(CommitLevel level) {
+    return others.standbyWith(level);
+  }
+
   /** On the inspector's thread. */
   void reviewCommits(Connection connection, long instance) throws SQLException {
     CommitWatch commits = lanes().commits;

@@ -35,6 +35,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -181,6 +182,11 @@ final class PostgresStore implements RestorableStore {
   @Override
   public CompletableFuture<Sighting> look() {
     return storage.look().thenApplyAsync(Function.identity(), loop);
+  }
+
+  @Override
+  public Optional<String> standbyWith(CommitLevel level) {
+    return storage.standbyWith(level);
   }
 
   @Override

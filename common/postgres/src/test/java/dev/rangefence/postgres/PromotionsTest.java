@@ -25,6 +25,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +173,33 @@ class PromotionsTest {
 
     primary.close();
     assertThat(objectionTo(acknowledged)).contains("lacks acknowledged commits");
+  }
+
+  @Test
+  void aStandbyWithEveryCommitIsFoundBesideARefusedHostUntilItStops() throws IOException {
+    another = follow("another");
+    try (Node leader =
+        new Node(both().replace("/postgres?", "," + nameOf(another) + "/postgres?"))) {
+      node.admit();
+      promoteOnceCaughtUp();
+      assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+      CommitLevel acknowledged = node.store.gate().level();
+      leader.store.gate().follow(new Ruling.Open(node.instance().id(), acknowledged));
+      adopt(nameOf(standby));
+      primary.close();
+
+      awaitStandbyWith(acknowledged, leader, Optional.of(nameOf(another)));
+      assertThat(leader.store.standbyWith(acknowledged.forked())).isEmpty();
+      another.close();
+      awaitStandbyWith(acknowledged, leader, Optional.empty());
+    }
+  }
+
+  private static void awaitStandbyWith(CommitLevel level, Node looker, Optional<String> host) {
+    Servers.await(() -> {
+      looker.await(RestorableStore::look);
+      return looker.store.standbyWith(level).equals(host);
+    });
   }
 
   private void makeACopy(String how) throws IOException {

@@ -23,10 +23,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A database's history, with a slot for writes, one for admissions, and no data. It fails the test
@@ -47,6 +49,10 @@ final class FakeDatabase {
   private boolean successorIsUp;
   private boolean stalled;
   private boolean adopted = true;
+
+  /** A standby that has every commit. */
+  @Nullable String wholeStandby;
+
   private boolean hangs;
   private long hungAdmission;
   private long acknowledged;
@@ -363,6 +369,11 @@ final class FakeDatabase {
       admissions = Math.max(admissions + 1, fresh.value());
       confirmedByLife = commits;
       return now();
+    }
+
+    @Override
+    public Optional<String> standbyWith(CommitLevel level) {
+      return Optional.ofNullable(wholeStandby);
     }
 
     @Override

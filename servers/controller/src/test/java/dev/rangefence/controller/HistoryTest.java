@@ -344,6 +344,20 @@ class HistoryTest {
   }
 
   @Test
+  void aRefusalFirstNamesAStandbyThatHasEveryCommit() {
+    start(1);
+    database.wholeStandby = "db3";
+    database.rollBack(1);
+    cluster.runFor(seconds(2));
+
+    assertRefused();
+    assertThat(database.gateOf(cluster.leader()).problem())
+        .get()
+        .asString()
+        .containsSubsequence("nothing is lost", "rangefence adopt db3", "accept-loss");
+  }
+
+  @Test
   void anAdoptionGivesUpNoCommit() {
     start(1);
     database.rollBack(1);

@@ -3,6 +3,7 @@ package dev.rangefence.store.history;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.Store;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,6 +33,11 @@ public interface RestorableStore extends Store {
    * furthest and compares every named host with it (H9), so it waits for each to answer or fail.
    */
   CompletableFuture<Choice> lookAtLatest();
+
+  /** A named standby that had {@code level} when a look last found the database lacking. */
+  default Optional<String> standbyWith(CommitLevel level) {
+    return Optional.empty();
+  }
 
   /**
    * Yields {@code seen} without its admissions after the last one of {@code wanted}. If it never

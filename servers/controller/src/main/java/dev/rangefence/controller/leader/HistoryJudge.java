@@ -246,7 +246,7 @@ final class HistoryJudge {
     if (objection != null) {
       lacking = sighting instanceof Instance found ? found : null;
       examined = Instance.NONE.id();
-      Ruling refusal = new Ruling.Closed(true, objection);
+      Ruling refusal = new Ruling.Closed(true, adviceOnStandby(known.wanted()) + objection);
       // The store seeks another host by the gate's level, which may lack what only servers have
       // seen.
       store.gate().follow(new Ruling.Open(Instance.NONE.id(), known.wanted()));
@@ -258,6 +258,17 @@ final class HistoryJudge {
     } else if (sighting instanceof Instance found) {
       examine(found, known);
     }
+  }
+
+  /** The lacking host may be a drill's, beside the standby that should take over. */
+  private String adviceOnStandby(CommitLevel wanted) {
+    return store
+        .standbyWith(wanted)
+        .filter(_ -> lacking != null)
+        .map(host ->
+            "nothing is lost, since the standby %s has every commit: promote it, and run 'rangefence adopt %s'. Without it, "
+                .formatted(host, host))
+        .orElse("");
   }
 
   private void examine(Instance found, Evidence known) {
