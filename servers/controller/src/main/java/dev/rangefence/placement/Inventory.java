@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ final class Inventory {
   private final List<Holding> all;
   private final IntervalMap<Holding> owners = new IntervalMap<>();
   private final SortedSet<Integer> rivals = new TreeSet<>();
+  private final Set<Integer> later = new TreeSet<>();
   private final Directory forwards = new Directory();
 
   Inventory(Map<Integer, Holdings> groups) {
@@ -36,13 +38,29 @@ final class Inventory {
     for (Holding copy : all) {
       if (copy.phase().isOwned()) {
         Interval bounds = copy.route().bounds();
-        owners
-            .spans(bounds)
-            .forEach(other -> {
-              rivals.add(other.value().route().group());
-              rivals.add(copy.route().group());
-            });
+        owners.spans(bounds).forEach(other -> noteRivals(copy, other.value()));
         owners.gaps(bounds).forEach(gap -> owners.put(gap, copy));
+      }
+    }
+  }
+
+  /**
+   * Takes what a replica of a group with no leader has. It may only lag, so it counts as a second
+   * copy only if it arrived after the one that would be served.
+   */
+  void compare(Holdings leaderless) {
+    for (Holding copy : leaderless.tablets()) {
+      owners.spans(copy.route().bounds()).stream()
+          .filter(other -> copy.phase().isOwned() && copy.arrivedAfter(other.value()))
+          .forEach(other -> noteRivals(copy, other.value()));
+    }
+  }
+
+  private void noteRivals(Holding one, Holding other) {
+    for (Holding copy : List.of(one, other)) {
+      rivals.add(copy.route().group());
+      if (copy.arrivedAfter(one) || copy.arrivedAfter(other)) {
+        later.add(copy.route().group());
       }
     }
   }
@@ -59,6 +77,11 @@ final class Inventory {
   /** The groups that own a position which another owns too. */
   SortedSet<Integer> rivals() {
     return rivals;
+  }
+
+  /** Whether {@code rival} got some of the disputed positions after the other group had them. */
+  boolean hasALaterCopy(int rival) {
+    return later.contains(rival);
   }
 
   /** Whether a recovery may have started the tablet empty. */

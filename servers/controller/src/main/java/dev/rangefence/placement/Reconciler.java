@@ -9,6 +9,7 @@ import dev.rangefence.placement.Step.Send;
 import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupLife;
+import dev.rangefence.store.directory.NodeMessage.GetCopies;
 import dev.rangefence.store.directory.NodeMessage.GetHoldings;
 import dev.rangefence.store.directory.NodeMessage.GetVoters;
 import dev.rangefence.store.directory.NodeMessage.Holdings;
@@ -57,6 +58,7 @@ final class Reconciler {
   private final int initialNodes;
   private final List<String> changes = new ArrayList<>();
   private final Map<Integer, Set<String>> votersOfLeaderless = new TreeMap<>();
+  private final Map<Integer, Map<String, Holdings>> copiesOfLeaderless = new TreeMap<>();
   private final Set<TabletRoute> askedBack = new HashSet<>();
   private List<Interval> unowned = List.of();
   private List<String> doubts = List.of();
@@ -174,6 +176,8 @@ final class Reconciler {
     unheard.keySet().removeIf(id -> answers.containsKey(id) || plan.ended.contains(id));
     votersOfLeaderless.keySet().retainAll(unheard.keySet());
     unheard.forEach(this::askForVoters);
+    copiesOfLeaderless.keySet().retainAll(unheard.keySet());
+    unheard.forEach((group, holders) -> askForCopies(group, holders).forEach(inventory::compare));
     unowned = inventory.isMoving() ? List.of() : inventory.unowned();
     doubts = doubtsOf(unheard, inventory);
     if (inventory.isMoving() || state().mixesHistories() || !waived.containsAll(doubts)) {
@@ -214,6 +218,17 @@ final class Reconciler {
     }
   }
 
+  /** Returns the answers to earlier questions, since a broken replica may never give one. */
+  private List<Holdings> askForCopies(int group, List<String> holders) {
+    Map<String, Holdings> known = copiesOfLeaderless.computeIfAbsent(group, _ -> new TreeMap<>());
+    known.keySet().retainAll(holders);
+    holders.forEach(node ->
+        leader
+            .ask(node, new GetCopies(group), Holdings.class)
+            .thenAccept(held -> known.put(node, held)));
+    return List.copyOf(known.values());
+  }
+
   private List<String> doubtsOf(Map<Integer, List<String>> unheard, Inventory inventory) {
     List<String> found = new ArrayList<>();
     for (Map.Entry<Integer, List<String>> group : unheard.entrySet()) {
@@ -242,7 +257,8 @@ final class Reconciler {
       Map<Integer, List<String>> holders = reports.holders();
       for (int group : inventory.rivals()) {
         String nodes = String.join(", ", holders.getOrDefault(group, List.of()));
-        found.add("one of them is group %d, on %s".formatted(group, nodes));
+        String later = inventory.hasALaterCopy(group) ? ", which got such keys later" : "";
+        found.add("one of them is group %d, on %s%s".formatted(group, nodes, later));
       }
     }
     return found;

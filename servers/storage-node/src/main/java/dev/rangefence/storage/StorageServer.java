@@ -208,6 +208,7 @@ public final class StorageServer {
       case NodeMessage.GetRoom _ ->
           completedFuture(new NodeMessage.Room(self.name(), consensus.spareBytes()));
       case NodeMessage.GetAcknowledged(int id) -> ask(groups.get(id), Group::acknowledged);
+      case NodeMessage.GetCopies(int id) -> ask(groups.get(id), Group::copies);
       case NodeMessage.GetHoldings(int id) -> ask(groups.get(id), Group::holdings);
       default -> completedFuture(new NodeMessage.Failed(Kind.REFUSED, "not a request"));
     };

@@ -92,6 +92,24 @@ final class LostDisksStoriesTest {
     assertRefusedUntilTheOlderCopysNodesAreGone();
   }
 
+  @Test
+  void anOlderCopyIsNotServedWhileTheLaterOneIsInAGroupWithNoLeader() {
+    long before = end(tablet.group());
+    moveAndWrite();
+    List<String> down = membersOf(other).subList(0, 2);
+    String survivor = membersOf(other).getLast();
+
+    restartWithout(down, Map.of(tablet.group(), before));
+    giveUp(true);
+
+    assertThat(look().done()).isFalse();
+    assertThat(look().changes()).isEmpty();
+    assertThat(look().doubts())
+        .contains(
+            Reconciliation.TWO_COPIES,
+            "one of them is group %d, on %s, which got such keys later".formatted(other, survivor));
+  }
+
   /** The abort that follows gives the old copy the very generation that the moved one has. */
   @Test
   void aTabletWhoseLogEndsInTheMiddleOfAMoveIsNotRevived() {
@@ -404,6 +422,8 @@ final class LostDisksStoriesTest {
             .filter(doubt -> doubt.contains("group " + tablet.group() + ","))
             .findAny()
             .orElseThrow();
+    assertThat(older).doesNotContain("later");
+    assertThat(look().doubts()).filteredOn(doubt -> doubt.endsWith("later")).hasSize(1);
 
     restartWithout(NODES.stream().filter(older::contains).toList(), Map.of());
     List<Interval> lost = giveUp(true);

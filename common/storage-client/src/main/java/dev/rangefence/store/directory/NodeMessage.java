@@ -35,6 +35,10 @@ public sealed interface NodeMessage {
   @Tag(6)
   record Holdings(List<Holding> tablets, List<TabletRoute> forwards) implements NodeMessage {}
 
+  /** Asks any replica of {@code group} for the {@link Holdings} that it has applied so far. */
+  @Tag(20)
+  record GetCopies(int group) implements NodeMessage {}
+
   /** Asks any replica of {@code group} whom its log names. */
   @Tag(7)
   record GetVoters(int group) implements NodeMessage {}

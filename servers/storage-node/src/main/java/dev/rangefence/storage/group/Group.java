@@ -237,13 +237,18 @@ public final class Group {
     return onLoop(() ->
         replica()
             .barrier()
-            .thenCompose(leads -> {
-              Tablets tablets = machine.tablets();
-              List<Holding> held = tablets.all().stream().map(Tablet::holding).toList();
-              return leads
-                  ? completedFuture(new NodeMessage.Holdings(held, tablets.forwards()))
-                  : LeaderTerm.deposed();
-            }));
+            .thenCompose(leads -> leads ? completedFuture(applied()) : LeaderTerm.deposed()));
+  }
+
+  /** Like {@link #holdings}, but from any replica, and so of some earlier moment. */
+  public CompletableFuture<NodeMessage.Holdings> copies() {
+    return onLoop(() -> completedFuture(applied()));
+  }
+
+  private NodeMessage.Holdings applied() {
+    Tablets tablets = machine.tablets();
+    List<Holding> held = tablets.all().stream().map(Tablet::holding).toList();
+    return new NodeMessage.Holdings(held, tablets.forwards());
   }
 
   public CompletableFuture<NodeMessage.Acknowledged> acknowledged() {
