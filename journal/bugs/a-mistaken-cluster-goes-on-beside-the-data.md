@@ -16,3 +16,17 @@ If plain `create` made that cluster, and the node's is older, placement records 
 The cost: one forgotten node stops a cluster that was created anew on purpose. "Older" goes by the two founders' wall clocks, so a cluster founded under a clock that was set back beyond the old one's founding is not stopped.
 
 Test: `TwoHistoriesIT.aClusterCreatedByMistakeStopsAtAnOlderOnesDiskUntilThatIsDisowned`.
+
+## Without the clocks, in 0.5.0
+
+A cluster that was created empty now stops at a node of any other cluster, older or not. We had kept the order so that a mistaken cluster's node would not stop the real one. That is an outage which `disown` ends, and the other way round was a wrong answer.
+
+Disowning one cluster had disowned all that were founded before it, which is the same order again.
+
+| How to remember what is disowned | Verdict |
+|---|---|
+| One `disown` ends all listening | A forgotten node would use the word up, and the real data would then return unheeded |
+| A new entry in placement's log | A new snapshot format, which must wait for `finish-upgrade` |
+| The fate of a group whose id is a hash of the cluster's | Chosen. The last release keeps such a point without acting on it |
+
+What 0.4.1 disowned stays disowned until another cluster is heard. Tests: `PredecessorStoriesTest`.

@@ -1,6 +1,6 @@
 # A new cluster whose clocks were behind was not followed
 
-This is fixed in part.
+This was fixed in part as below, and wholly in 0.5.0, when [the founder's address](a-client-follows-an-empty-cluster.md) replaced both tests of time.
 
 ## How it showed
 
