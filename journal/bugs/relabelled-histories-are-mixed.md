@@ -35,7 +35,9 @@ The choice between copies is gone, with its order on the wire and two of the mod
 
 The cost: a group that went back to before it gave a tablet away can be left out only with its nodes, and so with every group on them. If the two groups share nodes, as all do in a cluster of three, only a backup helps.
 
-An independent review found that a group with no leader is not compared. An operator who gives it up may so go on with an earlier copy of its keys, as before. The manual now says so.
+An independent review found that a group with no leader was not compared. An operator who gave it up went on with an earlier copy of its keys, and no loss was listed for them.
+Its replicas are now asked for what they have applied. One may only lag behind a move, so it counts only if its copy arrived later than the one that would be served. A replica that never answers counts as a disk that is gone.
+The review also found that nothing said which group to keep. The refusal now names the one that got the keys later.
 
 ## Tests
 
