@@ -1,16 +1,20 @@
-# Controllers that go back to just after `create` found the cluster again
+# Controllers that went back to just after `create` founded the cluster again
 
-Still open. `SecondFoundingTest` puts the controllers' log back to each entry of a founding, beside empty storage, and expects that nothing is served. With two entries, an empty cluster is.
+The controllers' disks go back to a moment between the operator's word and the end of the founding, and storage is empty. They finished the founding, and served an empty cluster under the old id, so even running clients called every key absent.
 
-## What was tried
+## Fix
 
-Commit fea384a4, which is in the history and not in the product, lets only the leader that took the operator's word finish a founding. Any other leader waits for `create` again. A `create` that is still running repeats its word by itself, so an election in a founding costs nothing.
-It also changes `founding.pml`, with a planted bug. We did not run that model.
+Only the leader that took the word finishes a founding. Any other waits for the same command again. A `create`, `restore` or `import` that is still running repeats its word by itself, so an election in a founding costs nothing.
 
-With it, the log of two entries served nothing, and a second `create` finished the founding. But the test then failed at three entries, which we had not expected: the third is the one that ends the founding.
+| Option | Why, or why not |
+|---|---|
+| Storage keeps the id before the controllers commit it | It needs a new step on both stores, and an emptied store looks like one that never got it |
+| A second word may change whether the cluster is closed | Our first version. A `create` after an interrupted `restore` would have opened an empty heir, which clients follow |
+| **The word lapses with its leader, and a second one must agree** | Chosen |
 
-## Why it stayed out
+## Two tests that were wrong
 
-At three entries we believe that the test is wrong, and not the product. Its empty storage has tablets that answer. Real placement makes no tablet once the founding has ended, and an empty PostgreSQL database has no id. We have only read that.
+The old test put the controllers' log back to each entry, beside empty storage that answers. With the fix it failed at the third entry, which ends the founding. From there on, that storage is one that went back with the controllers, which no node can see. Storage that was really emptied has no group that answers, or on PostgreSQL another id.
+We first only read that, and kept the fix out. `DiskDisastersTest` now shows it with real placement, at a moment that the seed draws from the whole founding. `SecondFoundingTest` keeps the entries before the third.
 
-So the change needs a test with real placement, which somebody else must find as strict, and then a trial on real processes. There was no time for either, and cutting the loop short would have made the test pass by asking less.
+That story then failed in 9 of 30 seeds. The stand-in for Raft never loses a log, so wiped nodes got their groups back from nowhere. With the logs gone too, 200 seeds hold, and the planted bug that lets the word outlive its leader is caught. `founding.pml` has the same bug.
