@@ -17,9 +17,11 @@ The cost: one forgotten node stops a cluster that was created anew on purpose. "
 
 Test: `TwoHistoriesIT.aClusterCreatedByMistakeStopsAtAnOlderOnesDiskUntilThatIsDisowned`.
 
-## Without the clocks, in 0.5.0
+## By the address, in 0.5.0
 
-A cluster that was created empty now stops at a node of any other cluster, older or not. We had kept the order so that a mistaken cluster's node would not stop the real one. That is an outage which `disown` ends, and the other way round was a wrong answer.
+Our first version stopped at a node of any other cluster, older or not. An independent test then stopped a working cluster with one node of a younger staging cluster that had been given the wrong controllers, which 0.4.1 had ignored.
+
+So a cluster now stops at one that was [founded at its own controllers' addresses](a-client-follows-an-empty-cluster.md), whatever the clocks said. It also still stops at one with an earlier time, since ids from before 0.5.0 and relabelled ones name no address. That time can only add stops. A mistaken cluster's node can now stop the real one, until `disown`.
 
 Disowning one cluster had disowned all that were founded before it, which is the same order again.
 

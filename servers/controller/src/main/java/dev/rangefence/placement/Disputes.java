@@ -173,10 +173,7 @@ final class Disputes {
     raise(new Predecessor(Predecessor.Standing.AWAITED, 0).asPoint());
   }
 
-  /**
-   * Takes the word of a storage node that has another cluster's data. Which of the two is older is
-   * not asked, since only their founders' clocks could say.
-   */
+  /** Takes the word of a storage node that has the data of a cluster which was here before. */
   void hearPredecessor(String node, ClusterId cluster) {
     Predecessor known = plan.predecessor();
     predecessors.keySet().removeIf(this::isDisowned);

@@ -213,10 +213,20 @@ public final class Placement implements AutoCloseable {
     PlacementLeader leading = leader;
     ClusterId ours = network.affiliation().id();
     ClusterId theirs = node.clusterId();
-    if (leading != null && ours != null && theirs != null && !theirs.equals(ours)) {
+    if (leading != null && ours != null && theirs != null && mayHaveDisplaced(ours, theirs)) {
       leading.disputes.hearPredecessor(node.name(), theirs);
     }
     return completedFuture(new FormerCluster.Heard());
+  }
+
+  /**
+   * A cluster that was founded at these addresses has lost them to this one, whatever the clocks
+   * said. Of one that was relabelled, moved or founded before 0.5.0, only its time can tell that.
+   */
+  private boolean mayHaveDisplaced(ClusterId ours, ClusterId theirs) {
+    return !theirs.equals(ours)
+        && (addresses().stream().anyMatch(theirs::wasFoundedAt)
+            || theirs.foundedMillis() < ours.foundedMillis());
   }
 
   private static CompletableFuture<PlacementMessage> record(PlacementLeader leader, Fate fate) {

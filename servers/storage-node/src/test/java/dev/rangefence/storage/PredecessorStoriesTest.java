@@ -48,6 +48,27 @@ final class PredecessorStoriesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "an id from before 0.5.0 names no address, so only the clocks tell which is older",
+      withExceptions = AssertionError.class)
+  void aClusterWhoseClocksWereSetBackStopsAtAPredecessorOfAFormerRelease() {
+    SimStorage storage = new SimStorage(1, folder).up();
+    joinAMistakenCluster(Duration.ofDays(-1), storage);
+
+    assertThat(stopsAtANodeOf(ClusterId.draw(storage.world.random(), FOUNDED_MILLIS), storage))
+        .isTrue();
+  }
+
+  @Test
+  void aStrayNodeOfAYoungerClusterFromElsewhereStopsNothing() {
+    SimStorage storage = new SimStorage(1, folder).up();
+    joinAMistakenCluster(Duration.ofDays(-1), storage);
+    ClusterId staging = ClusterId.draw(storage.world.random(), FOUNDED_MILLIS);
+
+    assertThat(stopsAtANodeOf(staging.foundedAt(SimWorld.addressOf("staging")), storage)).isFalse();
+  }
+
+  @Test
   void disowningOneClusterDisownsNoOtherWhateverTheirClocksSaid() {
     SimStorage storage = new SimStorage(1, folder).up();
     joinAMistakenCluster(Duration.ofDays(1), storage);
@@ -71,7 +92,8 @@ final class PredecessorStoriesTest {
 
   private static boolean stopsIfCreatedAfter(Duration byItsClocks, SimStorage storage) {
     joinAMistakenCluster(byItsClocks, storage);
-    return stopsAtANodeOf(ClusterId.draw(storage.world.random(), FOUNDED_MILLIS), storage);
+    ClusterId real = ClusterId.draw(storage.world.random(), FOUNDED_MILLIS);
+    return stopsAtANodeOf(real.foundedAt(SimWorld.addressOf("controller-2")), storage);
   }
 
   private static void joinAMistakenCluster(Duration younger, SimStorage storage) {

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  * <p>An id says where its cluster was founded, and from which other it was restored. Every
  * handshake carries an id, so nobody has to store or relay either (I3).
  *
- * @param foundedMillis the founder's wall clock, which only helps to keep ids apart
+ * @param foundedMillis the founder's wall clock, which decides nothing that a process follows
  * @param random drawn, but for the bits that hold hashes of the founder's address and of the origin
  */
 public record ClusterId(long foundedMillis, long random) {
