@@ -38,9 +38,6 @@ final class Admission {
   /** A permit is freed after this, so that one dead server cannot hold up the reads of others. */
   private static final long STALLED_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Refused any sooner, a caller that tries again at once would spin, and never get a turn. */
-  private static final long BRIEF_NANOS = Duration.ofMillis(20).toNanos();
-
   private static final Duration POLL_PAUSE = Duration.ofMillis(2);
 
   /** A long queue is worked off in parts, so that the loop sees to its links in between. */
@@ -278,8 +275,7 @@ final class Admission {
   private boolean refusesFirst(Queue<Ticket> queue, long nowNanos) {
     Ticket first = queue.element();
     long waitedNanos = nowNanos - first.sinceNanos;
-    if (!first.isTooLate(nowNanos)
-        && (waitedNanos < BRIEF_NANOS || !overload.isLasting(nowNanos))) {
+    if (!first.isTooLate(nowNanos) && !overload.isSurplus(waitedNanos, nowNanos)) {
       return false;
     }
     queue.remove();

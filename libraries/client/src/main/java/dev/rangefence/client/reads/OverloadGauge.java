@@ -25,6 +25,7 @@ final class OverloadGauge {
   private static final long MAX_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final BooleanSupplier idle;
+  private final CallerProbe probe = new CallerProbe();
 
   /** A moving mean of the time that reads have left when they join a queue. */
   private long patienceNanos;
@@ -50,10 +51,17 @@ final class OverloadGauge {
 
   boolean isLasting(long nowNanos) {
     if (lasting && nowNanos - periodSinceNanos >= PERIOD_NANOS) {
-      lasting = !idle.getAsBoolean() && refused * TURNS_PER_REFUSAL > admitted;
+      probe.periodEnded((double) (refused + admitted) / (nowNanos - periodSinceNanos));
+      lasting =
+          !idle.getAsBoolean() && refused * TURNS_PER_REFUSAL > admitted && !probe.doCallersWait();
       beginPeriod(nowNanos);
     }
     return lasting;
+  }
+
+  /** Whether a read that has waited so long for its turn is part of a lasting surplus. */
+  boolean isSurplus(long waitedNanos, long nowNanos) {
+    return waitedNanos >= probe.briefNanos() && isLasting(nowNanos);
   }
 
   boolean doAllMiss() {
@@ -93,6 +101,7 @@ final class OverloadGauge {
   void refused(long waitedNanos, long nowNanos) {
     if (!lasting && waitedNanos >= patienceNanos / 3) {
       lasting = true;
+      probe.restart();
       beginPeriod(nowNanos);
     }
     refused++;

@@ -246,6 +246,33 @@ class AdmissionTest {
   }
 
   @Test
+  void callersWhoQueueForASecondAreNotRefusedForLongAfterAStall() {
+    closedLoop = true;
+    for (int caller = 0; caller < CAPACITY; caller++) {
+      loop.execute(this::read);
+    }
+    offer(0, ofSeconds(3));
+    assertThat(refusalWaits).isEmpty();
+    busyUntilNanos += ofSeconds(4).toNanos();
+    offer(0, ofSeconds(10));
+    assertThat(refusalWaits).isNotEmpty();
+
+    offer(0, ofSeconds(3));
+    assertThat(answerWaits).hasSizeGreaterThan(3 * CAPACITY * 95 / 100);
+    assertThat(refusalWaits.size()).isZero();
+  }
+
+  @Test
+  void aSurplusThatPulsesEachSecondIsStillRefusedSoon() {
+    offer(4 * CAPACITY, ofSeconds(6));
+
+    for (int half = 0; half < 24; half++) {
+      offer((half % 2 == 0 ? 3 : 8) * CAPACITY, ofMillis(500));
+      assertThat(refusalWaits).isNotEmpty().allMatch(nanos -> nanos < ofMillis(25).toNanos());
+    }
+  }
+
+  @Test
   void theSurplusStaysInTheClientOnlyWhileNextToNoReadIsAHit() {
     offer(4 * CAPACITY, ofSeconds(5));
     offer(4 * CAPACITY, ofSeconds(1));
