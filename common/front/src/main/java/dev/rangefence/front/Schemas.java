@@ -59,8 +59,7 @@ public final class Schemas {
             "set local search_path = rangefence_front, pg_temp;\n"
                 + scripts("state")
                 + inBoth
-                + scripts("unanswered", "posts", "writers", "commands", "relay", "leases", "reads")
-                + scripts("shortcuts"),
+                + scripts("unanswered", "posts", "writers", "commands", "relay", "leases", "reads"),
             "set local search_path = rangefence_guard, pg_temp;\n"
                 + inBoth
                 + scripts("ddl", "guard"));

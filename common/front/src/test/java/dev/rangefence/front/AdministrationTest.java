@@ -25,7 +25,6 @@ final class AdministrationTest extends Stage {
     FrontAdmin heir = keep(new FrontAdmin(url("heir")));
     heir.resume("acl");
     heir.remove("acl");
-    heir.uninstall();
     assertThat(owner.text("select 1 from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
   }
 
@@ -139,14 +138,14 @@ final class AdministrationTest extends Stage {
   @Test
   void removeNeedsNoEventTrigger() throws Exception {
     superuser.run("alter event trigger rangefence_after_ddl disable");
-    removeAndUninstall("acl");
+    admin.remove("acl");
     assertThat(owner.text("select 1 from pg_event_trigger")).isEmpty();
   }
 
   @Test
   void removeNeedsNoRightOnTheTable() throws Exception {
     superuser.run("alter table grants owner to writer");
-    removeAndUninstall("acl");
+    admin.remove("acl");
     assertThat(owner.text("select 1 from pg_trigger")).isEmpty();
   }
 
@@ -154,7 +153,7 @@ final class AdministrationTest extends Stage {
   void setupAndRemoveTakeANameThatIsNoTableAnyMore() throws Exception {
     owner.run("drop table grants; create materialized view grants as select 1 securable");
     setUp();
-    removeAndUninstall("acl");
+    admin.remove("acl");
     assertThat(admin.status().tables()).isEmpty();
   }
 

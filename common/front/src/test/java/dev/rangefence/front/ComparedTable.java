@@ -97,12 +97,7 @@ final class ComparedTable implements AutoCloseable {
 
   void frontAgain() throws SQLException {
     command(admin -> admin.remove("t"));
-    command(FrontAdmin::uninstall);
     front();
-  }
-
-  void alter() {
-    command(admin -> admin.alter("t", schema + "." + name, by, List.of(value)));
   }
 
   void command(Consumer<FrontAdmin> command) {
@@ -137,7 +132,7 @@ final class ComparedTable implements AutoCloseable {
       try {
         sql(
             "set local statement_timeout = '1s'; set constraints all immediate; update @t set @v ="
-                + " @v + 1");
+                + " 0");
         return;
       } catch (SQLException e) {
         if (seconds > 13 || !"57014".equals(e.getSQLState())) {

@@ -138,7 +138,6 @@ final class LikeSqlTest {
       table.mendAndCheck();
     }
     table.command(admin -> admin.remove("t"));
-    table.command(FrontAdmin::uninstall);
     assertThat(table.sql("select nspname from pg_namespace where nspname ~ 'rangefence'"))
         .isEmpty();
   }
@@ -213,11 +212,7 @@ final class LikeSqlTest {
       table.name = name;
     }
     table.check();
-    if (act == Act.RENAME_TABLE) {
-      table.frontAgain();
-    } else {
-      table.alter();
-    }
+    table.frontAgain();
   }
 
   /** The table becomes a partition of one with its name, and in the end is itself again. */

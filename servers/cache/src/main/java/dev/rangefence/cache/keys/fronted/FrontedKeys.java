@@ -131,9 +131,8 @@ public final class FrontedKeys {
         new Flight(readers, fronting.generationFor(key), tenancy.unbrokenTenureAt(key.position()));
     flights.put(key, flight);
     counters.add(Count.STORAGE_READS);
-    fronting.countMiss(key);
     Futures.whenDone(
-        flight.tenure == null ? fronting.store().peek(key) : fronting.store().fill(key),
+        fronting.store().fill(key),
         loop,
         (filled, failure) -> {
           flights.remove(key);
