@@ -73,7 +73,7 @@ public final class AnswerBatch {
     this(expectedSize, null, null);
   }
 
-  /** A batch to send, whose values all come from {@code ready}. */
+  /** A batch to send, whose values come from {@code ready} unless they are given whole. */
   public AnswerBatch(ReadyValues ready) {
     this(0, null, ready);
   }
@@ -260,12 +260,16 @@ public final class AnswerBatch {
       } else {
         out.writeInt(low(row, HEAD));
       }
-      if (kind == Kind.FOUND && ready != null) {
+      if (kind == Kind.FOUND && ready != null && !isAttached(row)) {
         ready.writeTo(rows[row * ROW + PLACE], out);
       } else if (kind == Kind.FOUND) {
         ValueCodec.write(value(row), out.writeLong(version(row)), ByteBuf::writeInt);
       }
     }
+  }
+
+  private boolean isAttached(int row) {
+    return row < attached.length && attached[row] != null;
   }
 
   void writeAbsences(ByteBuf out) {

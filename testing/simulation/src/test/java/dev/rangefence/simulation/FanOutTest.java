@@ -65,11 +65,8 @@ class FanOutTest {
     }
   }
 
-  /** Recalling all 300 takes this owner a sixth of its time, in stalls of 27 ms. */
+  /** Recalling all 300 itself would take this owner a sixth of its time, in stalls of 27 ms. */
   @Test
-  @ExpectedToFail(
-      value = "reads wait behind the recalls and renewals that each write causes",
-      withExceptions = AssertionError.class)
   void aCrowdReadsAKeyThatKeepsChangingWithin25Ms() throws IOException {
     Shape shape = new Shape(300, 2, 1000, 10, 1, 22_000, ofDays(1));
     try (Fleet fleet = new Fleet(shape, 1)) {

@@ -104,6 +104,11 @@ final class KeysCall extends Call {
     this.seat = scratch.fetches.seat(this);
   }
 
+  /** Its server, unless that is asked as a deputy or for one large value. */
+  @Nullable Connection ordinaryServer() {
+    return deputy || full() ? null : connection;
+  }
+
   /** Makes this a second read, for keys that their owner stays responsible for. */
   void markSecond() {
     responsible = false;
@@ -156,6 +161,9 @@ final class KeysCall extends Call {
     wants.ensureCapacity(wants.size() + 1);
     asks.add(key, offers ? copy.version : toConfirm, !deputy && copies.wantsLease(key, place));
     wants.add(want);
+    if (!deputy && reads.router().crowded().has(key)) {
+      asks.markCrowded();
+    }
     if (query.hasPermit()) {
       asks.markRetried();
     }

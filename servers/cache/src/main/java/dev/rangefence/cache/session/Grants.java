@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.crowds.RepeatedKey;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.reads.Ages;
 import dev.rangefence.cache.keys.reads.Hits;
@@ -36,6 +37,11 @@ final class Grants {
     }
   }
 
+  /** Only an owner's writes wait for warranties, so a frame with a repeater's copy has none. */
+  void withholdWarranty() {
+    askedEndsNanos = NO_WARRANTIES;
+  }
+
   /** For how long, on the client's clock, all of {@code answers} stay true. */
   int warrantyNanos(AnswerBatch answers, AskTable keys, long leaseNanosLeft) {
     long nanos = askedEndsNanos.length == 0 ? 0 : request.warrantyNanos();
@@ -48,12 +54,31 @@ final class Grants {
     return (int) Ages.lessDrift(Math.min(nanos, leaseNanosLeft));
   }
 
-  /** R5. A key in a larger request costs this server too little to be worth counting. */
-  boolean isToLease(AskTable keys, int row, long ageNanos) {
-    return keys.wantsLease(row)
-        || (keys.size() <= FEW_KEYS
+  /**
+   * Counts a read of a key that its client does not take for crowded, and says whether the key is
+   * sought (R5). One in a larger request costs this server too little to be worth counting.
+   */
+  boolean countPlainRead(AskTable keys, int row) {
+    boolean sought =
+        keys.size() <= FEW_KEYS && shared.leases().sought().count(keys.hash(row), startNanos);
+    session.crowding().onPlainRead(keys, row, sought, startNanos);
+    return sought;
+  }
+
+  /** R5 and R11, for the key at {@code index} of the request. */
+  boolean isToLease(int index, int hash, boolean wanted, boolean sought, long ageNanos) {
+    boolean crowded = request.asks().isCrowded(index);
+    boolean offered =
+        (sought || crowded)
             && request.takesLeases()
-            && session.holder().isOffered(keys.hash(row), ageNanos, startNanos));
+            && shared.leases().sought().hasSettled(hash, ageNanos);
+    return (wanted || offered) && (crowded || !session.crowding().sendsAway(hash, startNanos));
+  }
+
+  /** R10. The key's recalls come on this loop, so one look is enough. */
+  boolean sublet(RepeatedKey repeated, long position, int hash, long version) {
+    return counted(
+        repeated.trySublet(version) && session.holder().register(position, hash, startNanos));
   }
 
   /** The second look is the one that counts: a write may have come and gone before registering. */

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.crowds.RepeatedKey;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Reader;
@@ -25,7 +26,6 @@ import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -52,6 +52,9 @@ final class ReadCall {
   /** Storage mostly answers sooner than this, which saves the receipt's message and wake-up. */
   private static final long RECEIPT_NANOS = 1_000_000;
 
+  /** A repeater's readers wait for the owner too, and a receipt each would double its messages. */
+  private static final long REPEATERS_RECEIPT_NANOS = 10_000_000;
+
   /** What a frame is made in. Each thread has one, so a hit makes no garbage. */
   private record Scratch(AskTable keys, AnswerBatch answers, WantedSpacing spacing) {}
 
@@ -73,6 +76,7 @@ final class ReadCall {
   private int nextSample;
   private int unchanged;
   private boolean awaitingRoom;
+  private long receiptNanos = RECEIPT_NANOS;
   private boolean replied;
   private boolean timed;
   private long startNanos;
@@ -126,7 +130,7 @@ final class ReadCall {
     advance();
     if (!replied && !awaitingRoom) {
       receipt.cancel();
-      receipt = link.loop().schedule(RECEIPT_NANOS, this::sendReceipt);
+      receipt = link.loop().schedule(receiptNanos, this::sendReceipt);
     }
   }
 
@@ -184,7 +188,11 @@ final class ReadCall {
     AskTable keys = table();
     AnswerBatch answers = SCRATCH.get().answers().clear();
     for (; nextSample < keys.size(); nextSample += SAMPLE_ONE_IN) {
-      shared.samples().record(keys.copyKey(nextSample), SAMPLE_ONE_IN);
+      // A repeater reports its reads to the owner instead.
+      if (!asks.isCrowded(nextSample)
+          || shared.ownership().tenureAt(keys.position(nextSample)) != null) {
+        shared.samples().record(keys.copyKey(nextSample), SAMPLE_ONE_IN);
+      }
     }
     BitSet misses = new BitSet();
     int missCount = 0;
@@ -198,8 +206,13 @@ final class ReadCall {
         long place = pages.isAt(index) ? Entries.NOWHERE : hits.locate(keys, index);
         long sinceNanos =
             place == Entries.NOWHERE ? 0 : hits.sinceNanos(keys.position(index), place);
-        // S3: an entry that another loop made after the frame's instant goes the way of a miss.
-        if (place == Entries.NOWHERE || sinceNanos - instantNanos > 0) {
+        boolean sought = isPlain(index) && grants.countPlainRead(keys, index);
+        RepeatedKey repeated =
+            isCrowded(index) ? session.crowding().onCrowdsRead(keys, index, startNanos) : null;
+        if (repeated != null && repeated.isLeased()) {
+          bytes += repeat(repeated, keys, index, instantNanos, grants, answers);
+        } else if (place == Entries.NOWHERE || sinceNanos - instantNanos > 0) {
+          // S3: an entry that another loop made after the frame's instant goes the way of a miss.
           misses.set(index);
           missCount++;
         } else {
@@ -207,7 +220,11 @@ final class ReadCall {
           long version = entry.versionValue();
           long ageNanos = Ages.of(instantNanos, sinceNanos);
           boolean leased =
-              grants.isToLease(keys, index, ageNanos) && grants.lease(keys, index, version, hits);
+              grants.isToLease(index, keys.hash(index), keys.wantsLease(index), sought, ageNanos)
+                  && grants.lease(keys, index, version, hits);
+          if (entry.length() >= Request.Read.LARGE_BYTES) {
+            session.crowding().onLargeValue(keys.hash(index));
+          }
           if (version == Version.ABSENT.value()) {
             answers.absent(index, leased, ageNanos, hits.absence(keys, index, sinceNanos));
           } else if (!answerWithNoValue(
@@ -238,6 +255,56 @@ final class ReadCall {
     if (!misses.isEmpty()) {
       dispatch(keys, misses, mayWait());
     }
+  }
+
+  private boolean isPlain(int index) {
+    return !asks.isCrowded(index) && !pages.isAt(index);
+  }
+
+  private boolean isCrowded(int index) {
+    return asks.isCrowded(index) && !pages.isAt(index);
+  }
+
+  /**
+   * Adds a repeater's copy to a frame of hits, and returns the bytes of its value. It came before
+   * the frame's instant, and was found leased after that (S3).
+   */
+  private int repeat(
+      RepeatedKey repeated,
+      AskTable keys,
+      int index,
+      long instantNanos,
+      Grants grants,
+      AnswerBatch answers) {
+    grants.withholdWarranty();
+    Stored copy = repeated.copy();
+    long ageNanos = Ages.of(instantNanos, repeated.sinceNanos());
+    int hash = keys.hash(index);
+    boolean leased =
+        grants.isToLease(index, hash, keys.wantsLease(index), false, ageNanos)
+            && grants.sublet(repeated, keys.position(index), hash, copy.version().value());
+    return add(answers, index, keys.heldVersion(index), copy, 0, leased, ageNanos);
+  }
+
+  /** Adds an answer whose value is on the heap, and returns how many of its bytes are sent. */
+  private int add(
+      AnswerBatch answers,
+      int index,
+      long held,
+      Stored stored,
+      long bound,
+      boolean leased,
+      long ageNanos) {
+    Bytes value = stored.value();
+    long version = stored.version().value();
+    if (value == null) {
+      answers.absent(index, leased, ageNanos, Absence.of(stored.version(), bound).encode());
+    } else if (!answerWithNoValue(
+        answers, index, held, version, value.length(), leased, ageNanos)) {
+      answers.found(index, leased, ageNanos, version, value);
+      return value.length();
+    }
+    return 0;
   }
 
   /** Adds the answer and returns true, unless its value has to be sent. */
@@ -272,7 +339,16 @@ final class ReadCall {
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
       Key key = keys.copyKey(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
-      if (!owned && !request.deputy() && shared.ownership().isElsewhere(key, request.mapEpoch())) {
+      RepeatedKey repeated =
+          !owned && isCrowded(index) ? session.crowding().repeater().find(key) : null;
+      if (repeated != null && mayWait) {
+        missesOut++;
+        receiptNanos = REPEATERS_RECEIPT_NANOS;
+        repeated.read(new Miss(index, key, keys.heldVersion(index), keys.wantsLease(index)));
+      } else if (!owned
+          && !request.deputy()
+          && !isCrowded(index)
+          && shared.ownership().isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
       } else if (overBudget && !keys.isRetried(index)) {
@@ -320,7 +396,8 @@ final class ReadCall {
             trace,
             answers,
             session.holder().recallsSent(),
-            warrantyNanos));
+            warrantyNanos,
+            session.crowding().takeVerdicts()));
   }
 
   /** For what is answered at once. Clients size their windows by the loop's delay. */
@@ -427,24 +504,23 @@ final class ReadCall {
     }
 
     void deliver(Stored stored, long ageNanos) {
-      Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
       AnswerBatch one = new AnswerBatch(1);
       Grants grants = new Grants(session, request, startNanos);
-      AskTable keys = alone();
       try (Hits hits = shared.hits()) {
-        long version = stored.version().value();
         boolean leased =
             isPage()
                 ? offerStands != null && grants.leasePage(key, offerStands)
-                : wantsLease && grants.lease(keys, 0, version, hits);
-        if (stored.version().isAbsent()) {
-          one.absent(index, leased, ageNanos, Absence.of(stored.version(), bound).encode());
-        } else if (!answerWithNoValue(
-            one, index, heldVersion, version, value.length(), leased, ageNanos)) {
-          one.found(index, leased, ageNanos, version, value);
-        }
+                : grants.isToLease(index, key.hashCode(), wantsLease, false, ageNanos)
+                    && lease(grants, stored.version().value(), hits);
+        add(one, index, heldVersion, stored, bound, leased, ageNanos);
         send(one, hits.leaseNanosLeft(), trace());
       }
+    }
+
+    private boolean lease(Grants grants, long version, Hits hits) {
+      RepeatedKey repeated = isCrowded(index) ? session.crowding().repeater().find(key) : null;
+      return grants.lease(alone(), 0, version, hits)
+          || (repeated != null && grants.sublet(repeated, key.position(), key.hashCode(), version));
     }
 
     private AskTable alone() {
