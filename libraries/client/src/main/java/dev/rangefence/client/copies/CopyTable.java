@@ -64,6 +64,7 @@ public final class CopyTable {
    */
   private static final float MIN_READS_DECAY = 0.99f;
 
+  static final int TH = Integer.parseInt(System.getenv().getOrDefault("TRIAL_READS", "0"));
   private final boolean revalidates;
   private final boolean leases;
   private final boolean keepsCopies;
@@ -269,13 +270,17 @@ public final class CopyTable {
    * reads count for half, since a run without a change may be chance.
    */
   public boolean wantsLease(Key key, int slot) {
+    return wantsLease(key, slot, false);
+  }
+
+  public boolean wantsLease(Key key, int slot, boolean crowded) {
     if (!leases || slot == CopySlots.NONE) {
       return false;
     }
     CopyShard shard = shardOf(key.hashCode());
     float earlier = shard.cells().readsPerVersion(shard.slots().cell(slot));
     return Math.max(earlier, (shard.slots().reads(slot) - 1) / 2f)
-        >= (leaseAccount.isInDebt() ? READS_TO_REPAY_A_RECALL_ALONE : READS_TO_REPAY_A_RECALL);
+        >= (crowded && TH > 0 ? TH : leaseAccount.isInDebt() ? READS_TO_REPAY_A_RECALL_ALONE : READS_TO_REPAY_A_RECALL);
   }
 
   /** Makes it quicker to {@link #countMiss}. */

@@ -159,7 +159,7 @@ final class KeysCall extends Call {
     // In this order, a failed allocation cannot leave the two lists out of step.
     Want want = new Want(query, slot, refusals, held, key.hashCode(), place >= 0);
     wants.ensureCapacity(wants.size() + 1);
-    asks.add(key, offers ? copy.version : toConfirm, !deputy && copies.wantsLease(key, place));
+    asks.add(key, offers ? copy.version : toConfirm, !deputy && copies.wantsLease(key, place, reads.router().crowded().has(key)));
     wants.add(want);
     if (!deputy && reads.router().crowded().has(key)) {
       asks.markCrowded();
