@@ -238,7 +238,7 @@ final class SnapshotAdapter implements SnapshotStorage {
           .workers()
           .execute(() -> {
             try {
-              download.run(context.workers(), work -> source.fetched(peer, work));
+              download.run(work -> source.fetched(peer, work));
               source.forget();
               LOG.log(Level.INFO, "group {0}: copied a snapshot from {1}", group, peer);
             } catch (IOException | RuntimeException e) {

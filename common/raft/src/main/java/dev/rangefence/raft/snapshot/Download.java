@@ -21,24 +21,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to copy a peer's snapshot. Files that an earlier attempt finished are not fetched
@@ -46,11 +36,7 @@ import org.jspecify.annotations.Nullable;
  * is interrupted, or outrun by new writes, still gets closer each time.
  */
 public final class Download {
-  /** Over all files, so that a slow link's queue is no longer for their being several. */
   private static final int CHUNKS_IN_FLIGHT = 8;
-
-  /** A file is fetched, synced and checked in turn, and each of those waits for something else. */
-  private static final int FILES_AT_ONCE = 4;
 
   /** Syncing as it goes spares the log's own syncs a wait behind one huge flush. */
   private static final long BYTES_PER_SYNC = 4L * SnapshotMessage.CHUNK_BYTES;
@@ -68,11 +54,7 @@ public final class Download {
   private final DiskShare share;
   private final DiskSpace disk;
   private final CompletableFuture<SnapshotMessage> cancelled = new CompletableFuture<>();
-  private final Set<CompletableFuture<SnapshotMessage>> awaited = ConcurrentHashMap.newKeySet();
-  private final AtomicLong bookedBytes = new AtomicLong();
-
-  /** The first failure, which ends the other files too. */
-  private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
+  private volatile CompletableFuture<SnapshotMessage> awaited = cancelled;
 
   public Download(
       String group,
@@ -92,30 +74,34 @@ public final class Download {
   /**
    * Blocks until the snapshot is the shelf's latest.
    *
-   * @param workers fetch the files, several at a time
-   * @param onFile is told, on any thread, how much of the copy's time went into a file that arrives
+   * @param onFile is told how long each file took, as it arrives
    * @throws NoRoomException if only deleting the replica's outdated files would let it
    */
-  public void run(Executor workers, Consumer<Duration> onFile) throws IOException {
+  public void run(Consumer<Duration> onFile) throws IOException {
     Manifest manifest =
         await(sender.apply(new GetManifest(group, index)), Listing.class).manifest();
     gatherWhatIsHere(manifest);
-    List<Part> parts = manifest.parts();
-    List<Integer> missing =
-        IntStream.range(0, parts.size())
-            .filter(number -> !Files.exists(waiting(parts.get(number))))
-            .boxed()
-            .toList();
-    long missingBytes = missing.stream().map(parts::get).mapToLong(Part::bytes).sum();
-    bookedBytes.set(book(withSpare(missingBytes), withSpare(manifest.bytes())));
+    long missingBytes =
+        manifest.parts().stream()
+            .filter(part -> !Files.exists(waiting(part)))
+            .mapToLong(Part::bytes)
+            .sum();
+    long bookedBytes = book(withSpare(missingBytes), withSpare(manifest.bytes()));
     try {
-      fetchAll(parts, missing, workers, onFile);
+      Path draft = shelf.newDraft();
+      for (int number = 0; number < manifest.parts().size(); number++) {
+        Part part = manifest.parts().get(number);
+        if (!Files.exists(waiting(part))) {
+          long startNanos = System.nanoTime();
+          fetch(number, part);
+          onFile.accept(Duration.ofNanos(System.nanoTime() - startNanos));
+          disk.release(part.bytes());
+          bookedBytes -= part.bytes();
+        }
+        Files.createLink(draft.resolve(part.name()), waiting(part));
+      }
     } finally {
-      disk.release(bookedBytes.get());
-    }
-    Path draft = shelf.newDraft();
-    for (Part part : parts) {
-      Files.createLink(draft.resolve(part.name()), waiting(part));
+      disk.release(bookedBytes);
     }
     shelf.publish(manifest);
   }
@@ -123,7 +109,7 @@ public final class Download {
   /** Makes {@link #run} fail soon, unless it has all that it needs. Any thread may call it. */
   public void cancel() {
     cancelled.complete(new SnapshotMessage.Unavailable("the copy was cancelled"));
-    awaited.forEach(call -> call.complete(cancelled.join()));
+    awaited.complete(cancelled.join());
   }
 
   public boolean isCancelled() {
@@ -178,46 +164,13 @@ public final class Download {
     }
   }
 
-  /** Even if it fails, it returns only once no worker touches the shelf any more. */
-  private void fetchAll(
-      List<Part> parts, List<Integer> missing, Executor workers, Consumer<Duration> onFile)
-      throws IOException {
-    Queue<Integer> left = new ConcurrentLinkedQueue<>(missing);
-    int atOnce = Math.min(FILES_AT_ONCE, missing.size());
-    Runnable worker =
-        () -> {
-          try {
-            for (Integer number = left.poll(); number != null; number = left.poll()) {
-              long startNanos = System.nanoTime();
-              Part part = parts.get(number);
-              fetch(number, part, CHUNKS_IN_FLIGHT / atOnce);
-              onFile.accept(Duration.ofNanos((System.nanoTime() - startNanos) / atOnce));
-              disk.release(part.bytes());
-              bookedBytes.addAndGet(-part.bytes());
-            }
-          } catch (IOException | RuntimeException e) {
-            failure.compareAndSet(null, e);
-          }
-        };
-    CompletableFuture.allOf(
-            Stream.generate(() -> CompletableFuture.runAsync(worker, workers))
-                .limit(atOnce)
-                .toArray(CompletableFuture[]::new))
-        .join();
-    switch (failure.get()) {
-      case null -> {}
-      case IOException e -> throw e;
-      case Exception e -> throw new IOException(e);
-    }
-  }
-
-  private void fetch(int number, Part part, int chunksInFlight) throws IOException {
-    Path partial = shelf.incoming().resolve("partial-" + number);
+  private void fetch(int number, Part part) throws IOException {
+    Path partial = shelf.incoming().resolve("partial");
     Deque<CompletableFuture<SnapshotMessage>> inFlight = new ArrayDeque<>();
     try (FileOutputStream out = new FileOutputStream(partial.toFile())) {
       long asked = 0;
       for (long written = 0; written < part.bytes(); written += SnapshotMessage.CHUNK_BYTES) {
-        while (asked < part.bytes() && inFlight.size() < chunksInFlight) {
+        while (asked < part.bytes() && inFlight.size() < CHUNKS_IN_FLIGHT) {
           inFlight.add(sender.apply(new GetChunk(group, index, number, asked)));
           asked += SnapshotMessage.CHUNK_BYTES;
         }
@@ -240,17 +193,12 @@ public final class Download {
 
   private <T> T await(CompletableFuture<SnapshotMessage> call, Class<T> expected)
       throws IOException {
-    if (failure.get() != null) {
-      throw new IOException("another file has failed");
-    }
-    awaited.add(call);
+    awaited = call;
     SnapshotMessage reply;
     try {
       reply = cancelled.isDone() ? cancelled.join() : call.join();
     } catch (CompletionException e) {
       throw new IOException("the peer did not answer", e);
-    } finally {
-      awaited.remove(call);
     }
     if (!expected.isInstance(reply)) {
       throw new IOException(reply.toString());

@@ -211,7 +211,7 @@ class SnapshotTest {
                   && wanted.part() >= 3
                   && blocked.incrementAndGet() > 0;
       late.start();
-      group.await("the copy to get stuck", () -> blocked.get() > 0 && hasFirstFiles(late));
+      group.await("the copy to get stuck", () -> blocked.get() > 0);
       late.kill();
 
       AtomicInteger fetchedAgain = new AtomicInteger();
@@ -273,7 +273,7 @@ class SnapshotTest {
                 default -> false;
               };
       first.on(it -> it.swap(leaving.name, newcomer.member));
-      group.await("the copy to get stuck", () -> chunks.get() > 0 && hasFirstFiles(newcomer));
+      group.await("the copy to get stuck", () -> chunks.get() > 0);
       assertThat(first.replica.voterNames()).doesNotContain(newcomer.name);
       group.cutOff.add(first.name);
       group.await(
@@ -301,14 +301,6 @@ class SnapshotTest {
           .containsExactly(first.file("data/machine").toString());
       assertThat(heir.replica.voterNames()).doesNotContain(newcomer.name);
     }
-  }
-
-  /** Whether parts 0 to 2 of a copy have arrived. Later ones are asked for beside them. */
-  private static boolean hasFirstFiles(TestNode node) {
-    String[] arrived = node.file("data/snapshots/incoming").toFile().list();
-    return arrived != null
-        && Stream.of("state.", "table0.", "table1.")
-            .allMatch(part -> Stream.of(arrived).anyMatch(name -> name.startsWith(part)));
   }
 
   private static boolean isLargeAppend(RaftMessage.Call call) {
@@ -349,7 +341,7 @@ class SnapshotTest {
               default -> false;
             };
     late.start();
-    group.await("the copy to get stuck", () -> blocked.get() > 0 && hasFirstFiles(late));
+    group.await("the copy to get stuck", () -> blocked.get() > 0);
     TestNode leader = group.leader();
     group.freeTheLead();
     return leader;
