@@ -148,7 +148,7 @@ final class WritersTest extends Stage {
     superuser.run("select pg_advisory_lock(9)");
     CompletableFuture<Void> turned =
         begin(relay, "select rangefence_front.turn(77, '{}', '{}', 0)");
-    await("pg_sequence_last_value('rangefence_front.asleep') <> 0");
+    await("coalesce(pg_sequence_last_value('rangefence_front.asleep'), 0) <> 0");
     CompletableFuture<Void> rung =
         begin(
             owner,
