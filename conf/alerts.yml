@@ -80,6 +80,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} does not serve every fronted table from memory"}
 
+      - alert: FrontedCommitsSlow
+        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(rangefence_front_commit_wait_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 1% of the commits to tables that {{ $labels.cluster }} fronts wait 100 ms for it"}
+
       - alert: WritesFenced
         expr: sum by (cluster) (rate(rangefence_cache_fenced_writes_total[5m])) > 1
         for: 10m

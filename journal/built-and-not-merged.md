@@ -9,20 +9,7 @@ Each had an independent test of about 30 minutes, on a machine with five times m
 | Storage: threads for each group, look-ups on workers, parallel refills, paced forgetting, and a budget for writes | 755baa98..ade142f3 | With files in memory, 18,900 to 24,700 writes of 20 KB a second, against 10,500 to 22,400, for a quarter more CPU a write | It moves the simulation's seeds and touches the upgrade, and those tests had not run. One starved soak had a key out for 161 s, of which 100 are unexplained |
 | Parallel backups, exports and sorting, and loads straight into storage | 14ddb419..c45dfaa8 | A review found that a paused loader could write into a later cluster. The fix has not been run | `BackupIT` timed out on two shared cores |
 | `rangefence.asyncio`, errors with reasons, and copies in Python and Node | 05c56d2c..161b2ab5 | 2.4 million checked reads under faults were right, and a planted bug was caught | A case of `GatewayIT` failed on two shared cores. Fronted keys, other clocks and Node's cluster module were not tried |
-| Cheaper fronting: prepared misses, updates that do not wait, `front alter`, enums and metrics | 84aabc8b..05c56d2c but for 05c13cc7, and 53ff86e7 | No stale or torn read in 200,000 checked ones | `VerifyFrontIT` failed: a commit waited 13,155 ms, against its limit of 13 s. See below |
 | Controllers promise no lease after 9 s without storage | 2bc9991b and 0ab8ce68 | It ends the answers of old controllers after `recover`. Hits then stop about 11 s into an outage of all storage | It moves every seed, and two tests of open bugs then pass by chance |
-
-## The fronted commit that waited too long
-
-We ran `verify front --short --seed 1 --episode no-relay,new-cluster` eight times at once, on four cores each.
-
-| | Longest commit, ms | Failed reads |
-|---|---|---|
-| Without those changes | 9,515; 10,037; 9,911 | 19,000 to 21,000 |
-| With them | 12,389; 12,740 | 102,000 to 109,000 |
-| With them, but reads do not fail at once in an outage | 12,725; 12,080; 12,468 | 20,000 to 22,000 |
-
-We had guessed that readers which now fail at once were starving the database. They were not. The cause is not found. The writers' new back-off (b409a4dc) is the next suspect.
 
 ## What we would do differently
 

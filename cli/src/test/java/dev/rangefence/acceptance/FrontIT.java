@@ -52,6 +52,12 @@ class FrontIT {
       cli.run("front", "status", "--front", database.url() + "&password=x")
           .fails(Exit.USAGE, "PGPASSWORD");
 
+      database.psql("insert into t values (8)");
+      Eventually.passes(() ->
+          assertThat(metrics(server) + metrics(cluster.node("cache-2")))
+              .containsPattern("rangefence_front_misses_total\\{.*table=\"t\".*} [1-9]")
+              .containsPattern("rangefence_front_commit_wait_seconds_bucket\\{.*} [1-9]"));
+
       cli.ok("front", "pause", "t");
       Eventually.passes(() ->
           assertThat(server.problems())
@@ -59,7 +65,12 @@ class FrontIT {
       Eventually.passes(() ->
           assertThat(metrics(server)).containsPattern("front_in_memory\\{.*table=\"t\".*} 0"));
 
+      cli.run("front", "alter", "t").fails(Exit.USAGE, "--columns");
+      cli.ok("front", "alter", "t", "--columns", "\"a,b\"");
+      assertThat(cli.ok("get", "sql/t/7").out()).contains("[{\"a,b\":\"x\"}]");
+
       cli.ok("front", "remove", "t");
+      cli.ok("front", "uninstall");
       assertThat(cli.ok("front", "status").out()).contains("no table is fronted");
       cli.run("get", "sql/t/7").fails(Exit.REFUSED, "no table is fronted");
     }

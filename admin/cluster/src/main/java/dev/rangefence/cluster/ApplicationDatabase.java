@@ -71,6 +71,15 @@ public final class ApplicationDatabase implements AutoCloseable {
     return server.sql("show server_version");
   }
 
+  /** What the server's present processes have used. */
+  public Duration cpuTime() {
+    return ProcessHandle.of(server.pid())
+        .orElseThrow()
+        .children()
+        .flatMap(child -> child.info().totalCpuDuration().stream())
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
   /** Waits until every cache server serves every fronted table from memory. */
   public void awaitMemoryOf(LocalCluster cluster) {
     try (FrontAdmin admin = new FrontAdmin(url())) {

@@ -110,6 +110,33 @@ public final class FrontCommand {
     System.out.println("fronted as " + Fronted.PREFIX + name + "/" + String.join("/", by));
   }
 
+  @Command(description = "Change a name's value, key or table, while it is in use.")
+  void alter(
+      @Mixin Database database,
+      @Parameters(paramLabel = "NAME", description = "The name in its keys.") String name,
+      @Option(names = "--table", paramLabel = "TABLE", description = "Its new table.")
+          @Nullable String table,
+      @Option(
+              names = "--by",
+              split = COMMA,
+              splitSynopsisLabel = ",",
+              paramLabel = "COLUMN",
+              description = "All the columns of its new key.")
+          @Nullable List<String> by,
+      @Option(
+              names = "--columns",
+              split = COMMA,
+              splitSynopsisLabel = ",",
+              paramLabel = "COLUMN",
+              description = "All the columns of its new value.")
+          @Nullable List<String> columns) {
+    if (table == null && by == null && columns == null) {
+      throw new CommandFailure(Exit.USAGE, "give --columns, --by or --table");
+    }
+    database.change(admin -> admin.alter(name, table, by, columns));
+    System.out.println("altered");
+  }
+
   @Command(description = "Show which tables are served from memory, and why the others are not.")
   void status(
       @Mixin Database database,
@@ -148,11 +175,17 @@ public final class FrontCommand {
     System.out.println("resumed");
   }
 
-  @Command(description = "Stop fronting a table. After the last, the database is as it was.")
+  @Command(description = "Stop fronting a table. The set-up stays.")
   void remove(
       @Mixin Database database,
       @Parameters(paramLabel = "NAME", description = "The name in its keys.") String name) {
     database.change(admin -> admin.remove(name));
     System.out.println("removed");
+  }
+
+  @Command(description = "Undo 'setup' once no table is fronted, so the database is as it was.")
+  void uninstall(@Mixin Database database) {
+    database.change(FrontAdmin::uninstall);
+    System.out.println("uninstalled");
   }
 }

@@ -38,9 +38,12 @@ public final class FrontAdmin implements AutoCloseable {
   private static final String NO_PRIVILEGE = "42501";
   private static final int SILENCE_MILLIS = 70_000;
 
-  /** An array of names as SQL reads them: folded to small letters, unless they are quoted. */
+  /** An array of names as SQL reads them, folded to small letters unless quoted, or null. */
   private static final String NAMES =
-      "array(select array_to_string(parse_ident(part), '.') from unnest(?::text[]) part)::name[]";
+      """
+      (select array(select array_to_string(parse_ident(part), '.') from unnest(parts) part)::name[]
+        from (select ?::text[] parts) given where parts is not null)
+      """;
 
   private final Session session;
 
@@ -54,14 +57,24 @@ public final class FrontAdmin implements AutoCloseable {
    * @param columns those of the value
    */
   public void add(String name, String table, List<String> by, List<String> columns) {
-    Step add =
-        () ->
-            session.run(
-                "select rangefence_front.add(?, ?::text::regclass, " + NAMES + ", " + NAMES + ")",
-                name,
-                table,
-                by.toArray(String[]::new),
-                columns.toArray(String[]::new));
+    define("add", name, table, by, columns);
+  }
+
+  /** Changes a name's table, key or value. What is null stays. */
+  public void alter(
+      String name,
+      @Nullable String table,
+      @Nullable List<String> by,
+      @Nullable List<String> columns) {
+    define("alter_name", name, table, by, columns);
+  }
+
+  private void define(
+      String routine,
+      String name,
+      @Nullable String table,
+      @Nullable List<String> by,
+      @Nullable List<String> columns) {
     transact(() -> {
       install();
       if (Schemas.spellsBigNumbersAsNumbers(session)) {
@@ -72,7 +85,13 @@ public final class FrontAdmin implements AutoCloseable {
                 + " 'rangefence front setup' again",
             null);
       }
-      add.run();
+      session.run(
+          "select rangefence_front.%s(?, ?::text::regclass, %s, %s)"
+              .formatted(routine, NAMES, NAMES),
+          name,
+          table,
+          by == null ? null : by.toArray(String[]::new),
+          columns == null ? null : columns.toArray(String[]::new));
     });
   }
 
@@ -128,22 +147,27 @@ public final class FrontAdmin implements AutoCloseable {
     });
   }
 
-  /** With the last table go both schemas and the event triggers. So does an unused set-up. */
+  /** The set-up stays, so that the next {@link #add} needs no superuser. */
   public void remove(String name) {
-    String isEmpty = "not exists (select from rangefence_front.fronted)";
+    transact(() -> session.run("select rangefence_front.remove(?)", name));
+  }
+
+  /** Drops both schemas and the event triggers, if no table is fronted. */
+  public void uninstall() {
     transact(() -> {
       if (!exists("rangefence_front")) {
-        throw new Refused(Session.NOTHING_FRONTED, null);
-      } else if (!isTrue(isEmpty)) {
-        session.run("select rangefence_front.remove(?)", name);
+        throw new Refused("this database has nothing of Rangefence's fronting", null);
       }
-      if (isTrue(isEmpty)) {
-        // Other DDL takes that lock before any other of ours.
-        session.run("lock table rangefence_front.open_ddl; drop schema rangefence_front cascade");
-        // The guard has removed itself, unless its event triggers are off.
-        if (isTrue("has_schema_privilege(to_regnamespace('rangefence_guard'), 'usage')")) {
-          session.run("select rangefence_guard.uninstall()");
-        }
+      Optional<String> names =
+          session.text("select string_agg(name, ', ' order by name) from rangefence_front.fronted");
+      if (names.isPresent()) {
+        throw new Refused("nothing was changed, so first remove " + names.get(), null);
+      }
+      // Other DDL takes that lock before any other of ours.
+      session.run("lock table rangefence_front.open_ddl; drop schema rangefence_front cascade");
+      // The guard has removed itself, unless its event triggers are off.
+      if (isTrue("has_schema_privilege(to_regnamespace('rangefence_guard'), 'usage')")) {
+        session.run("select rangefence_guard.uninstall()");
       }
     });
   }

@@ -28,6 +28,7 @@ import org.postgresql.util.PSQLState;
 public final class FrontedDatabase implements FrontedStore {
   private final DataSource source;
   private final SolePrimary primary;
+  private final Refusals refusals;
   private final Readers readers;
   private final Session leaseSession;
   private final ExecutorService leaseThread =
@@ -54,7 +55,8 @@ public final class FrontedDatabase implements FrontedStore {
   FrontedDatabase(String url, boolean tls, StandbyWait standbyWait, Clock clock) {
     this.source = Primary.at(url, tls);
     this.primary = new SolePrimary(Primary.candidates(url, tls), clock);
-    this.readers = new Readers(source, primary, standbyWait);
+    this.refusals = new Refusals(clock);
+    this.readers = new Readers(source, primary, standbyWait, refusals);
     this.leaseSession = new Session(source);
   }
 
@@ -68,7 +70,8 @@ public final class FrontedDatabase implements FrontedStore {
             Standing standing = standing(leaseSession, cluster);
             cutOff = null;
             leasedBy = leaseSession.primaryRun();
-            return new Standing(standing.generation(), standing.kept(), standing.problems(), age);
+            return new Standing(
+                standing.generation(), standing.kept(), refusals.addedTo(standing), age);
           } catch (SQLException e) {
             if (Session.WRONG_SCHEMA.equals(e.getSQLState()) || !Session.isRejection(e)) {
               readers.reconnect();
@@ -149,7 +152,12 @@ public final class FrontedDatabase implements FrontedStore {
 
   @Override
   public CompletableFuture<Filled> fill(Key key) {
-    return unlessCutOff(() -> readers.fill(key));
+    return unlessCutOff(() -> readers.fill(key, true));
+  }
+
+  @Override
+  public CompletableFuture<Filled> peek(Key key) {
+    return unlessCutOff(() -> readers.fill(key, false));
   }
 
   @Override

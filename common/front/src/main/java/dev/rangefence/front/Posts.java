@@ -91,7 +91,7 @@ final class Posts {
         Arrays.stream(new String(text.array(), UTF_8).split("\0", -1))
             .filter(key -> !key.isEmpty())
             .map(key -> Fronted.PREFIX + key)
-            .filter(key -> key.getBytes(UTF_8).length <= Fronted.MAX_KEY_BYTES)
+            .filter(key -> key.getBytes(UTF_8).length <= Fronted.MAX_KEPT_KEY_BYTES)
             .map(Key::of)
             .toList();
     return new Post(pid, receipt, keys);

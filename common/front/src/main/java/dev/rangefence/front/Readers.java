@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Fronted;
+import dev.rangefence.front.Queries.Row;
 import dev.rangefence.store.FrontedStore;
 import dev.rangefence.store.FrontedStore.Filled;
 import dev.rangefence.store.StoreUnavailable;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,65 +18,69 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.util.PSQLState;
 
 /**
  * The threads that read fronted tables. They are all the load that one server's misses can put on
- * the database (C2). Fills of one table that wait together share a statement.
+ * the database (C2). Reads of one table that wait together share a statement.
  */
 final class Readers implements AutoCloseable {
   private static final int THREADS = 4;
   private static final int MAX_WAITING = 8192;
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final String TABLE_CHANGED = PSQLState.SERIALIZATION_FAILURE.getState();
-  private static final int MAX_ATTEMPTS = 3;
-
   /** The states of a name or column that is gone, no table, no schema, and row security. */
   private static final Set<String> UNREADABLE = Set.of("P0001", "42P01", "3F000", "42501");
 
-  /** Each takes a place in the database's table of locks. */
-  private static final int KEYS_PER_PROBE = 32;
+  /** In a probe, each takes a place in the database's table of locks. */
+  private static final int KEYS_PER_BATCH = 32;
 
-  /** Some keys to read in one snapshot. A fill has one, and is probed. */
+  /**
+   * Some keys to read in one snapshot. A fill has one, and is probed.
+   *
+   * @param table the name of all its keys, or null if they have several
+   */
   private record Read(
       List<String> keys,
-      @Nullable String fillOf,
+      @Nullable String table,
+      boolean probed,
       long sinceNanos,
-      CompletableFuture<List<Filled>> result) {}
-
-  private record Row(@Nullable Filled filled, @Nullable String refusal) {
-    Row replicatedTo(long position) {
-      return filled == null
-          ? this
-          : new Row(
-              new Filled(filled.value(), filled.generation(), filled.written(), position), refusal);
+      CompletableFuture<List<Filled>> result) {
+    boolean mayJoin(Read first) {
+      return table != null && table.equals(first.table) && probed == first.probed;
     }
   }
 
   private final Deque<Read> waiting = new ArrayDeque<>();
+
+  /** The last to rest is called first, since its process in the database is still warm. */
+  private final Deque<Semaphore> resting = new ArrayDeque<>();
+
   private final AtomicInteger reconnects = new AtomicInteger();
   private final SolePrimary primary;
   private final StandbyWait standbyWait;
+  private final Refusals refusals;
   private final List<Thread> threads;
 
-  Readers(DataSource source, SolePrimary primary, StandbyWait standbyWait) {
+  Readers(DataSource source, SolePrimary primary, StandbyWait standbyWait, Refusals refusals) {
+    this.refusals = refusals;
     this.primary = primary;
     this.standbyWait = standbyWait;
     Thread.Builder builder = Thread.ofPlatform().name("front-reader-", 1).daemon();
     threads = Stream.generate(() -> builder.start(() -> work(source))).limit(THREADS).toList();
   }
 
-  CompletableFuture<Filled> fill(Key key) {
-    return add(List.of(key), Fronted.nameOf(key)).thenApply(List::getFirst);
+  CompletableFuture<Filled> fill(Key key, boolean probed) {
+    boolean mayBeKept = probed && key.length() <= Fronted.MAX_KEPT_KEY_BYTES;
+    return add(List.of(key), mayBeKept).thenApply(List::getFirst);
   }
 
   CompletableFuture<List<Bytes>> readTogether(List<Key> keys) {
-    return add(keys, null).thenApply(all -> all.stream().map(Filled::value).toList());
+    return add(keys, false).thenApply(all -> all.stream().map(Filled::value).toList());
   }
 
   /** Has later reads use new connections, which check the schemas again. */
@@ -84,52 +88,62 @@ final class Readers implements AutoCloseable {
     reconnects.incrementAndGet();
   }
 
-  private CompletableFuture<List<Filled>> add(List<Key> keys, @Nullable String fillOf) {
+  private CompletableFuture<List<Filled>> add(List<Key> keys, boolean probed) {
     if (!keys.stream().allMatch(Readers::isText)) {
       return CompletableFuture.failedFuture(
-          unreadable(
-              "the key of a fronted table is text in UTF-8, of up to %d bytes"
-                  .formatted(Fronted.MAX_KEY_BYTES)));
+          unreadable("the key of a fronted table is text in UTF-8"));
     }
     List<String> texts =
         keys.stream().map(key -> key.toUtf8().substring(Fronted.PREFIX.length())).toList();
-    Read read = new Read(texts, fillOf, System.nanoTime(), new CompletableFuture<>());
+    List<String> names = keys.stream().map(Fronted::nameOf).distinct().limit(2).toList();
+    String table = names.size() == 1 ? names.getFirst() : null;
+    Read read = new Read(texts, table, probed, System.nanoTime(), new CompletableFuture<>());
     enqueue(read);
     return read.result();
   }
 
   private static boolean isText(Key key) {
-    return key.length() <= Fronted.MAX_KEY_BYTES
-        && key.toUtf8().indexOf(0) < 0
-        && Key.of(key.toUtf8()).equals(key);
+    return key.toUtf8().indexOf(0) < 0 && Key.of(key.toUtf8()).equals(key);
   }
 
   private synchronized void enqueue(Read read) {
     if (waiting.size() < MAX_WAITING) {
       waiting.add(read);
-      notifyAll();
+      if (!resting.isEmpty()) {
+        resting.pop().release();
+      }
     } else {
       read.result().completeExceptionally(StoreUnavailable.overloaded());
     }
   }
 
-  private synchronized List<Read> take() throws InterruptedException {
-    while (waiting.isEmpty()
-        || System.nanoTime() - waiting.element().sinceNanos() > MAX_WAIT_NANOS) {
-      if (waiting.isEmpty()) {
-        wait();
-      } else {
-        waiting.remove().result().completeExceptionally(StoreUnavailable.overloaded());
-      }
+  private List<Read> take(Semaphore call) throws InterruptedException {
+    List<Read> batch = takeOrRest(call);
+    while (batch.isEmpty()) {
+      call.acquire();
+      batch = takeOrRest(call);
+    }
+    return batch;
+  }
+
+  private synchronized List<Read> takeOrRest(Semaphore call) {
+    while (!waiting.isEmpty()
+        && System.nanoTime() - waiting.element().sinceNanos() > MAX_WAIT_NANOS) {
+      waiting.remove().result().completeExceptionally(StoreUnavailable.overloaded());
+    }
+    if (waiting.isEmpty()) {
+      resting.push(call);
+      return List.of();
     }
     List<Read> batch = new ArrayList<>(List.of(waiting.remove()));
-    String table = batch.getFirst().fillOf();
+    int keys = batch.getFirst().keys().size();
     Iterator<Read> others = waiting.iterator();
-    while (table != null && others.hasNext() && batch.size() < KEYS_PER_PROBE) {
+    while (others.hasNext() && keys < KEYS_PER_BATCH) {
       Read other = others.next();
-      if (table.equals(other.fillOf())) {
+      if (other.mayJoin(batch.getFirst()) && other.keys().size() <= KEYS_PER_BATCH) {
         others.remove();
         batch.add(other);
+        keys += other.keys().size();
       }
     }
     return batch;
@@ -137,22 +151,29 @@ final class Readers implements AutoCloseable {
 
   private void work(DataSource source) {
     try (Session session = new Session(source)) {
+      Queries queries = new Queries(session);
+      Semaphore call = new Semaphore(0);
       int reconnected = 0;
       while (true) {
-        List<Read> batch = take();
+        List<Read> batch = take(call);
         if (reconnected != reconnects.get()) {
           reconnected = reconnects.get();
           session.close();
         }
         try {
-          List<Row> rows = onceReplicated(session, queryBetweenDdl(session, batch));
+          List<String> keys = batch.stream().flatMap(read -> read.keys().stream()).toList();
+          List<Row> rows = onceReplicated(session, queries.read(keys, batch.getFirst().probed()));
           primary.confirm(session); // Afterwards, since a frozen primary answers once it thaws.
+          refusals.clear(batch.getFirst().table());
           deliver(batch, rows);
         } catch (SQLException e) {
           StoreUnavailable failure =
               UNREADABLE.contains(String.valueOf(e.getSQLState()))
                   ? unreadable(Session.describe(e))
                   : FrontedDatabase.failure(session, e);
+          if (Session.isRejection(e)) {
+            refusals.note(batch.getFirst().table(), Session.describe(e));
+          }
           batch.forEach(read -> read.result().completeExceptionally(failure));
         }
       }
@@ -174,52 +195,6 @@ final class Readers implements AutoCloseable {
     return rows;
   }
 
-  /** The database voids a read during which one of its tables was changed (F6). */
-  private static List<Row> queryBetweenDdl(Session session, List<Read> batch) throws SQLException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return query(session, batch);
-      } catch (SQLException e) {
-        if (attempt == MAX_ATTEMPTS || !TABLE_CHANGED.equals(e.getSQLState())) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  /** Two statements, since the snapshot must be younger than the probe (F5). */
-  private static List<Row> query(Session session, List<Read> batch) throws SQLException {
-    String[] keys = batch.stream().flatMap(read -> read.keys().stream()).toArray(String[]::new);
-    boolean probed = batch.getFirst().fillOf() != null;
-    return session.query(
-        (probed
-                ? "select * from rangefence_front.probe(?)"
-                : "select rangefence_front.lock_tables(?)")
-            + "; select * from rangefence_front.read(?)",
-        executed -> {
-          ResultSet probe = Session.onlyRow(executed);
-          // The probe of 0.4.0 has one column, and nothing is kept by its word.
-          boolean keepable = probe.getMetaData().getColumnCount() > 1;
-          Long[] generations = keepable ? (Long[]) probe.getArray(1).getArray() : new Long[0];
-          long written = keepable ? probe.getLong("written") : 0;
-          long replicated = keepable ? probe.getLong("replicated") : 0;
-          executed.getMoreResults();
-          List<Row> rows = new ArrayList<>();
-          for (ResultSet row = executed.getResultSet(); row.next(); ) {
-            byte[] value = row.getBytes("value");
-            long generation = keepable ? generations[rows.size()] : FrontedStore.NO_GENERATION;
-            Filled filled =
-                value == null
-                    ? null
-                    : new Filled(Bytes.wrap(value), generation, written, replicated);
-            rows.add(new Row(filled, row.getString("refusal")));
-          }
-          return rows;
-        },
-        keys,
-        keys);
-  }
-
   private void deliver(List<Read> batch, List<Row> rows) {
     int from = 0;
     for (Read read : batch) {
@@ -228,7 +203,8 @@ final class Readers implements AutoCloseable {
         deliver(read, rows.subList(from, to));
       } else if (from > 0) {
         // The values before it have used up the statement's room.
-        enqueue(new Read(read.keys(), read.fillOf(), System.nanoTime(), read.result()));
+        enqueue(
+            new Read(read.keys(), read.table(), read.probed(), System.nanoTime(), read.result()));
       } else {
         reject(read, "the fronted keys of one read have more than 16 MiB of rows");
       }

@@ -50,7 +50,7 @@ final class Rounds {
   void turn() throws SQLException, InterruptedException {
     List<Post> done = toAcknowledge();
     List<Post> seen =
-        session.query(
+        session.prepared(
             "select * from rangefence_front.turn(?, ?, ?, ?)",
             this::read,
             cluster.random(),

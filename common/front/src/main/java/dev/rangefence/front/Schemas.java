@@ -59,7 +59,8 @@ public final class Schemas {
             "set local search_path = rangefence_front, pg_temp;\n"
                 + scripts("state")
                 + inBoth
-                + scripts("unanswered", "posts", "writers", "commands", "relay", "leases", "reads"),
+                + scripts("unanswered", "posts", "writers", "commands", "relay", "leases", "reads")
+                + scripts("shortcuts"),
             "set local search_path = rangefence_guard, pg_temp;\n"
                 + inBoth
                 + scripts("ddl", "guard"));

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.Optional;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGStatement;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -30,6 +31,7 @@ final class Session implements AutoCloseable {
   private final boolean checksSchemas;
   private @Nullable Connection connection;
   private @Nullable PrimaryRun primaryRun;
+  private int logins;
 
   /** A session of the fronting role. Each connection first checks the schemas. */
   Session(DataSource source) {
@@ -43,7 +45,18 @@ final class Session implements AutoCloseable {
 
   /** Runs one or more statements as one transaction. */
   <T> T query(String sql, Rows<T> rows, @Nullable Object... parameters) throws SQLException {
+    return execute(sql, false, rows, parameters);
+  }
+
+  /** The same, for statements whose plans the database keeps for the next time. */
+  <T> T prepared(String sql, Rows<T> rows, @Nullable Object... parameters) throws SQLException {
+    return execute(sql, true, rows, parameters);
+  }
+
+  private <T> T execute(String sql, boolean keepsPlans, Rows<T> rows, @Nullable Object[] parameters)
+      throws SQLException {
     try (PreparedStatement statement = connection().prepareStatement(sql)) {
+      statement.unwrap(PGStatement.class).setPrepareThreshold(keepsPlans ? 1 : 0);
       for (int i = 0; i < parameters.length; i++) {
         statement.setObject(i + 1, parameters[i]);
       }
@@ -81,11 +94,18 @@ final class Session implements AutoCloseable {
     return requireNonNull(primaryRun);
   }
 
+  /** It changes with each new connection, which has lost the last one's settings. */
+  int login() throws SQLException {
+    connection();
+    return logins;
+  }
+
   private Connection connection() throws SQLException {
     Connection open = connection;
     if (open == null) {
       open = source.getConnection();
       connection = open;
+      logins++;
       try {
         // Below the usual deadlock_timeout, so that this session gives way and no migration does.
         run("set lock_timeout = '500ms'; set statement_timeout = '8s'");

@@ -1,11 +1,14 @@
 -- What "rangefence front" calls. Each suspends before it locks a table, so that the table's users do not
 -- wait behind that lock for the leases to run out.
 
+-- The view would parse every definition. It is locked all the same, since setup takes that lock first.
 create function named(wanted text) returns fronted language plpgsql stable as $$
 declare
   f fronted;
 begin
-  select * into f from fronted where name = wanted;
+  perform from fronted where false;
+  select definition.* into f from pg_proc, json_populate_record(null::fronted, substr(prosrc, 3)::json) definition
+    where proname = ('definition_' || wanted)::name and pronamespace = 'rangefence_front'::regnamespace;
   if not found then raise 'no table is fronted under the name %', quote_literal(wanted); end if;
   return f;
 end $$;
@@ -26,6 +29,13 @@ create function key_expression(f fronted, of_row text) returns text language sql
         of_row, replace(part, '"', '""'))), '' order by n)
     from unnest(f.key_columns) with ordinality u(part, n));
 
+-- An expression for the columns of a row that a key and its value come from.
+create function fronted_columns(f fronted, of_row text) returns text language sql stable
+  return (select format('row(%s)::record', string_agg(format('%s."%s"', of_row, replace(part, '"', '""')), ', '))
+    from unnest(f.key_columns || f.value_columns) part);
+
+-- An update drops nothing if it leaves those columns as they were. They are compared as bytes, since equal values
+-- may be spelled in two ways, and an operator could be a user's code.
 create function define_trigger(f fronted) returns void language plpgsql as $$
 begin
   perform run_ddl(format('create or replace function rangefence_front.%I() returns pg_catalog.trigger language plpgsql
@@ -35,6 +45,12 @@ begin
       declare was text; became text; done text;
       begin
         if tg_op = 'TRUNCATE' then perform truncated(%4$L, tg_relid, %5$L); return null; end if;
+        if tg_op = 'UPDATE' then
+          begin
+            if %6$s *= %7$s then return null; end if;
+          exception when others then null; -- A column has gone, or this session's plan is old.
+          end;
+        end if;
         begin
           was := %1$s;
           became := %2$s;
@@ -53,7 +69,7 @@ begin
       end $body$,
       key_expression(f, 'old'), key_expression(f, 'new'),
       format('select %s, %s', key_expression(f, '($1)'), key_expression(f, '($2)')), f.name,
-      array[f.schema_name, f.table_name])));
+      array[f.schema_name, f.table_name], fronted_columns(f, 'old'), fronted_columns(f, 'new'))));
 end $$;
 
 -- The owner of a table could make this role run its code, in a cast or a view.
@@ -61,17 +77,27 @@ create function is_owned(f fronted) returns boolean language sql stable
   return not exists (select from tree(f) part join pg_class c on c.oid = part
     where not (pg_has_role(relowner, current_user, 'member') and pg_has_role(relowner, 'usage')));
 
-create function resume(wanted text) returns void language plpgsql set search_path from current as $$
+create function check_fitness(f fronted) returns void language plpgsql as $$
 declare
-  f fronted := named(wanted);
   problem text := coalesce(guard_problem(), unfitness(f));
 begin
   if problem is not null then raise '%', problem; end if;
   if not is_owned(f) then raise 'log in as the role that owns % and its partitions', table_of(f); end if;
-  perform suspend();
-  f.paused := false;
+end $$;
+
+create function install(f fronted) returns void language plpgsql as $$
+begin
+  perform check_fitness(f), suspend();
   perform save(f), define_trigger(f), define_reader(f), arm(f), mend_signals(), shut_others_out();
   if not has_flush() then perform run_ddl('alter table rangefence_front.last_word enable always trigger flush'); end if;
+end $$;
+
+create function resume(wanted text) returns void language plpgsql set search_path from current as $$
+declare
+  f fronted := named(wanted);
+begin
+  f.paused := false;
+  perform install(f);
 end $$;
 
 create function pause(wanted text) returns void language plpgsql set search_path from current as $$
@@ -104,16 +130,12 @@ begin
   perform shut_others_out();
 end $$;
 
-create function add(wanted text, target regclass, key_columns name[], value_columns name[]) returns void
-language plpgsql set search_path from current as $$
+create function define(wanted text, target regclass, key_columns name[], value_columns name[], paused boolean)
+returns fronted language plpgsql stable as $$
 declare
   f fronted;
 begin
-  if wanted !~ '^[a-z][a-z0-9_]{0,39}$' collate "C" then
-    raise 'a name is up to 40 small letters, digits and underscores, and begins with a letter';
-  elsif exists (select from fronted where name = wanted) then
-    raise 'the name % is taken', wanted;
-  elsif cardinality(key_columns) = 0 then
+  if cardinality(key_columns) = 0 then
     raise 'a key needs at least one column';
   elsif cardinality(value_columns) = 0 then
     raise 'a value needs at least one column';
@@ -121,16 +143,47 @@ begin
   select wanted, n.nspname, c.relname, key_columns,
       array(select kind_of(a.atttypid, a.attcollation) from unnest(key_columns) with ordinality u(part, n)
         left join pg_attribute a on a.attrelid = target and a.attname = part order by u.n),
-      value_columns, false
+      value_columns, paused
     into strict f from pg_class c join pg_namespace n on n.oid = c.relnamespace where c.oid = target;
-  perform save(f), resume(wanted);
+  return f;
+end $$;
+
+create function add(wanted text, target regclass, key_columns name[], value_columns name[]) returns void
+language plpgsql set search_path from current as $$
+begin
+  if wanted !~ '^[a-z][a-z0-9_]{0,39}$' collate "C" then
+    raise 'a name is up to 40 small letters, digits and underscores, and begins with a letter';
+  elsif exists (select from fronted where name = wanted) then
+    raise 'the name % is taken', wanted;
+  end if;
+  perform install(define(wanted, target, key_columns, value_columns, false));
+end $$;
+
+-- Changes what is not null. A migration may call it in its own transaction, so that no read fails in between.
+create function alter_name(wanted text, target regclass default null, key_columns name[] default null,
+    value_columns name[] default null) returns void
+language plpgsql set search_path from current as $$
+declare
+  was fronted;
+  f fronted;
+begin
+  lock table command_lock in share update exclusive mode;
+  was := named(wanted);
+  f := define(wanted, coalesce(target, table_of(was)::regclass), coalesce(key_columns, was.key_columns),
+    coalesce(value_columns, was.value_columns), was.paused);
+  -- A snapshot shows the new definition before sessions hear of the new reader, which must fit its table and key.
+  if (table_of(f), f.key_columns, f.key_kinds) is distinct from (table_of(was), was.key_columns, was.key_kinds) then
+    perform check_fitness(f), suspend();
+    execute format('lock table %s', table_of(f));
+  end if;
+  perform install(f);
 end $$;
 
 create function remove(wanted text) returns void language plpgsql set search_path from current as $$
 declare
   f fronted := named(wanted);
 begin
-  perform suspend(), set_config('rangefence_front.suspended', 'on', true);
+  perform suspend();
   if exists (select from pg_class c join pg_namespace n on n.oid = c.relnamespace
       where nspname = f.schema_name and relname = f.table_name and relkind in ('r', 'p')
         and has_schema_privilege(n.oid, 'usage') and has_table_privilege(c.oid, 'update, delete, truncate')) then

@@ -17,10 +17,20 @@ end $$;
 -- DETACH PARTITION CONCURRENTLY hides the partition's rows in a commit of its own, long before the
 -- command ends. It cannot run in a function, and keywords cannot be escaped, so the text of the query
 -- always has these two words. From that commit on, the catalog shows the partition as being detached.
+--
+-- That command is the only one of its transaction, so the text of a long script is searched once.
+create function may_detach_concurrently() returns boolean language plpgsql as $$
+begin
+  if current_setting('rangefence_front.searched', true) = statement_timestamp()::text then return false; end if;
+  if current_query() ~* 'detach.*concurrently' then return true; end if;
+  perform set_config('rangefence_front.searched', statement_timestamp()::text, true);
+  return false;
+end $$;
+
 create function before_ddl() returns event_trigger
 language plpgsql security definer set search_path from current set lock_timeout = 0 as $$
 begin
-  if tg_tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently' then
+  if tg_tag = 'ALTER TABLE' and may_detach_concurrently() then
     -- Its table may be fronted while it waits for a lock.
     begin
       lock table rangefence_front.open_ddl in row exclusive mode;
@@ -145,10 +155,7 @@ declare
 begin
   if tg_tag = 'REINDEX' then return; end if; -- It changes no shape, and trip() could not suspend.
   if to_regnamespace('rangefence_front') is null and starts_with(tg_tag, 'DROP') then
-    -- The state is gone, so no lease is given. "front remove" has outwaited the others already.
-    if current_setting('rangefence_front.suspended', true) is distinct from 'on' then
-      perform nap() from generate_series(1, naps());
-    end if;
+    perform nap() from generate_series(1, naps()); -- The state is gone, so no further lease is given.
     perform uninstall();
     return;
   end if;
@@ -156,10 +163,11 @@ begin
   if (select bool_and(schema_name is not distinct from 'pg_temp') from pg_event_trigger_ddl_commands()) then
     return;
   end if;
-  -- A change to a schema, an extension or a table's type reaches tables that the command does not name.
+  -- A change to a schema, an extension, an enum or a table's type reaches tables that the command does not name.
   if not exists (select from pg_event_trigger_ddl_commands()
       where schema_name in ('rangefence_front', 'rangefence_guard')
-        or starts_with(command_tag, 'ALTER') and object_type ~ '^(schema|extension|composite type)') then
+        or starts_with(command_tag, 'ALTER') and object_type ~ '^(schema|extension|composite type)'
+        or command_tag = 'ALTER TYPE' and object_type = 'type') then
     relations := array(
       select objid from pg_event_trigger_ddl_commands() where classid = 'pg_class'::regclass
       union

@@ -20,11 +20,22 @@ begin
   return null;
 end $$;
 
+-- Aurora is reported to refuse these. Values that are not kept need neither.
+create function log_problem() returns text language plpgsql as $$
+begin
+  perform pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(), replicated();
+  return null;
+exception when object_not_in_prerequisite_state or feature_not_supported or insufficient_privilege then
+  return 'the database hides the positions in its log: ' || sqlerrm;
+end $$;
+
 -- Why nothing is kept just now, or null.
 create function trouble(sealed sealed_opening, cluster bigint) returns text language plpgsql as $$
 begin
   if cluster <> coalesce(sealed.cluster, opened('cluster')) then
     return 'the database serves another cluster';
+  elsif log_problem() is not null then
+    return log_problem();
   elsif replicated() is null then
     return 'the standbys cannot be seen, so a superuser must run ''rangefence front setup'' again';
   elsif sealed.state is not null then
@@ -60,6 +71,50 @@ exception when sqlstate 'RF999' or lock_not_available then
   return sealed;
 end $$;
 
+-- The version of each row of the catalog that a survey of these tables has read, or would read now.
+create function versions(parts oid[], missing name[]) returns text
+language plpgsql stable set enable_seqscan = off set jit = off as $$
+begin
+  return (select sha256(string_agg(xidsend(xmin), '')) from (
+    select xmin from pg_namespace
+    union all select xmin from pg_enum
+    union all select xmin from pg_proc where proname >= 'changed_' and proname < 'changed`'
+    union all select xmin from pg_proc where proname >= 'definition_' and proname < 'definition`'
+    union all select xmin from pg_class where oid = any (parts)
+    union all select xmin from pg_class where relname = any (missing)
+    union all select xmin from pg_inherits where inhparent = any (parts)
+    union all select xmin from pg_inherits where inhrelid = any (parts)
+    union all select xmin from pg_attribute where attrelid = any (parts) and attnum > 0
+    union all select xmin from pg_trigger where tgrelid = any (parts)) every_row);
+end $$;
+
+-- What survey() gives under the caller's snapshot. It takes a fifth of a millisecond for each name, so the session
+-- keeps the last one in its settings, for as long as nothing has committed, or those versions are the same.
+create function kept_survey(out shape bigint, out names text[], out problems text[]) language plpgsql stable as $$
+declare
+  guards constant text := concat(has_flush(), guard_problem());
+  snapshot constant text := pg_current_snapshot();
+  kept text[] := nullif(current_setting('rangefence_front.survey', true), '');
+  parts oid[];
+  missing name[];
+begin
+  if kept[1] = guards and current_setting('rangefence_front.surveyed_at', true) = snapshot then
+    null;
+  elsif (kept[1] = guards and kept[2] = versions(kept[3]::oid[], kept[4]::name[])) is not true then
+    select coalesce(array_agg(part), '{}'), coalesce(array_agg(f.table_name) filter (where part is null), '{}')
+      into parts, missing from fronted f left join lateral tree(f) part on true;
+    select array[guards, versions(parts, missing), parts::text, missing::text,
+        digest(string_agg(s.shape, ' ' order by s.name))::text, coalesce(array_agg(s.name order by s.name), '{}')::text,
+        coalesce(array_agg(s.problem order by s.name), '{}')::text]
+      into kept from survey() s;
+    perform set_config('rangefence_front.survey', kept::text, false);
+  end if;
+  perform set_config('rangefence_front.surveyed_at', snapshot, false);
+  shape := kept[5];
+  names := kept[6];
+  problems := kept[7];
+end $$;
+
 -- One row. The caller counts the lease from before it asked. A null cluster only looks.
 create function lease(cluster bigint, out generation bigint, out names text[], out problems text[])
 language plpgsql set search_path from current as $$
@@ -69,9 +124,7 @@ declare
   trouble text := trouble(sealed, cluster);
   found_shape bigint;
 begin
-  select digest(string_agg(s.shape, ' ' order by s.name)), coalesce(array_agg(s.name order by s.name), '{}'),
-      coalesce(array_agg(coalesce(s.problem, trouble) order by s.name), '{}')
-    into found_shape, names, problems from survey() s;
+  select s.shape, s.names, array_replace(s.problems, null, trouble) into found_shape, names, problems from kept_survey() s;
   generation := case when trouble is null then generation(sealed.state) else 0 end;
   if found_shape <> sealed.shape then
     -- As when somebody has dropped an event trigger. This starts a closing.
@@ -115,7 +168,8 @@ begin
   keepable := array_fill(0, array[cardinality(keys)]);
   begin
     lock table all_keys in share mode nowait;
-    generation := generation(state());
+    generation := state();
+    generation := generation(generation); -- With a volatile argument, it would be planned at each call.
     secret := secret();
     for n in 1 .. cardinality(keys) loop
       if pg_try_advisory_xact_lock(intent(convert_to(keys[n], 'UTF8'), secret)) then keepable[n] := generation; end if;

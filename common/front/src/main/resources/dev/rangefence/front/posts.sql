@@ -26,8 +26,8 @@ begin
   -- A relay that has died has left its gate open.
   if pg_sequence_last_value('asleep') = round
       and not pg_try_advisory_xact_lock_shared(1380339201, round::bit(32)::int) then
+    done := setval('asleep', 0); -- First, since the relay may be in its next sleep by the time that this goes on.
     done := pg_cancel_backend((round >> 32)::int);
-    done := setval('asleep', 0);
   end if;
   raise sqlstate 'RF999';
 exception
@@ -36,8 +36,8 @@ exception
 end $$;
 
 -- Waits for the relay's next round, and says whether the receipt is there. All who wait at a gate wake
--- together. Any user can queue there too, so the wait is short.
-create function await_round(receipt bigint) returns boolean language plpgsql as $$
+-- together. Any user can queue there too, so the wait is short. The result is null if it has run out.
+create function await_round(receipt bigint, millis int) returns boolean language plpgsql as $$
 declare
   round bigint := coalesce(pg_sequence_last_value('next_round'), 0);
   box regclass := receipt_box(pg_backend_pid());
@@ -49,11 +49,12 @@ begin
     if pg_sequence_last_value('asleep') = round then done := ring(round); end if;
   end if;
   begin
-    done := set_config('lock_timeout', '20ms', true);
+    done := set_config('lock_timeout', millis::text, true);
     done := pg_advisory_xact_lock_shared(1380339201, round::bit(32)::int);
     raise sqlstate 'RF999';
-  exception when sqlstate 'RF999' or lock_not_available then
-    return pg_sequence_last_value(box) is not distinct from receipt;
+  exception
+    when sqlstate 'RF999' then return pg_sequence_last_value(box) is not distinct from receipt;
+    when lock_not_available then return nullif(pg_sequence_last_value(box) is not distinct from receipt, false);
   end;
 end $$;
 
@@ -70,6 +71,9 @@ declare
   masked varbit;
   posted boolean := true;
   passes int := 0;
+  millis int := 20;
+  received boolean;
+  time_left interval;
   answer boolean;
   done text;
 begin
@@ -84,15 +88,24 @@ begin
   end loop;
   posted := posted and post(127 + parts, ticket);
   while posted and answer is null loop
-    if await_round(receipt) then
+    received := await_round(receipt, millis);
+    if received then
       answer := true;
-    elsif clock_timestamp() > deadline
-        or clock_timestamp() > to_timestamp(coalesce(pg_sequence_last_value('heartbeat'), 0)) + patience() then
+      exit;
+    end if;
+    time_left := least(deadline, to_timestamp(coalesce(pg_sequence_last_value('heartbeat'), 0)) + patience())
+      - clock_timestamp();
+    if time_left < interval '0' then
       answer := false;
     else
       exit when state() <= 0 or secret is distinct from secret();
-      passes := passes + 1;
-      if passes > 1 then done := pg_sleep(least(passes, 20) / 1000.0); end if;
+      if received is null then
+        millis := least(4 * millis, 500); -- The relay is slow, and hundreds who look again would starve it.
+      else
+        passes := passes + 1;
+        if passes > 1 then done := pg_sleep(least(passes, 20) / 1000.0); end if;
+      end if;
+      millis := greatest(20, least(millis, extract(epoch from time_left) * 1000));
     end if;
   end loop;
   raise sqlstate 'RF999';

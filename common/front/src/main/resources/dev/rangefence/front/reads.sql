@@ -4,10 +4,10 @@
 -- DDL wait, as a query does. Locks on all partitions could fill the database's table of locks.
 create function hold_tables(keys text[]) returns void language plpgsql set search_path from current as $$
 declare
-  f fronted;
+  name text;
 begin
-  for f in select * from fronted where name in (select split_part(key, '/', 1) from unnest(keys) key) loop
-    execute format('lock table only %s in access share mode', table_of(f));
+  for name in select distinct split_part(key, '/', 1) from unnest(keys) key order by 1 loop
+    execute format('lock table only %s in access share mode', table_of(named(name)));
   end loop;
 end $$;
 
@@ -37,19 +37,22 @@ begin
   return parts;
 end $$;
 
--- An expression for a column's JSON. Many parsers round a number to 53 bits, so that two ids become one. So
--- a bigint or a numeric is a string, also in an array. The type is looked at in each query, since a migration
--- may widen it. With a null beside it, a domain counts as its base type.
-create function value_expression(part name) returns text language sql immutable
-  return format($e$case when pg_typeof(coalesce(t.%1$I, null)) = any ('{int8,numeric,_int8,_numeric}'::regtype[])
-    then regexp_replace(to_json(t.%1$I)::text, '-?[0-9][0-9.]*', E'"\\&"', 'g')::json
-    else to_json(t.%1$I) end as %1$I$e$, part);
+-- An expression for a column's JSON, under a spelling_of() its type. Many parsers round a number to 53 bits, so that
+-- two ids become one. So a bigint or a numeric is a string, also in an array. An enum's owner may define casts for it,
+-- which to_json would call and concat does not.
+create function value_expression(part name, spelling text) returns text language sql immutable
+  return format(case spelling
+    when 'big' then $e$regexp_replace(to_json(t.%1$I)::text, '-?[0-9][0-9.]*', E'"\\&"', 'g')::json$e$
+    when 'label' then 'to_json(case when num_nulls(t.%1$I) = 0 then concat(t.%1$I) end)'
+    when 'labels' then 'to_json(case when num_nulls(t.%1$I) = 0 then concat(t.%1$I)::text[] end)'
+    else 'to_json(t.%1$I)' end, part);
 
 -- Makes the function that gives the value of one key's parts, from the rows of these tables alone.
+-- It is told the value's spellings each time, since a migration may change a type.
 -- A plan for every key would lock every partition's indexes.
 create function define_reader(f fronted) returns void language plpgsql as $$
 begin
-  perform run_ddl(format('create or replace function rangefence_front.%I(pg_catalog.text[], pg_catalog.oid[])
+  perform run_ddl(format('create or replace function rangefence_front.%I(pg_catalog.text[], pg_catalog.oid[], pg_catalog.text[])
       returns pg_catalog.text language plpgsql stable
       set plan_cache_mode = %s as %L',
     'rows_' || f.name,
@@ -61,7 +64,9 @@ begin
           from (select to_json(r.*)::text item
             from (select %s from %s t where %s and array_position($2, t.tableoid) is not null) r) items);
       end $body$,
-      (select string_agg(value_expression(part), ', ' order by n)
+      (select string_agg(format('case $3[%s] when ''big'' then %s when ''label'' then %s when ''labels'' then %s else %s end as %I',
+          n, value_expression(part, 'big'), value_expression(part, 'label'), value_expression(part, 'labels'),
+          value_expression(part, 'plain'), part), ', ' order by n)
         from unnest(f.value_columns) with ordinality u(part, n)),
       table_of(f),
       (select string_agg(format('t.%I = $1[%s]::%s', part, n, f.key_kinds[n]), ' and ')
@@ -70,7 +75,7 @@ end $$;
 
 -- What a name stands for under the caller's snapshot: the table, and then all whose rows a query of it shows.
 -- The stamp has the version of each row of the catalog that this rests on, so no change brings it back.
-create function layout(f fronted, out tables oid[], out stamp text, out problem text)
+create function layout(f fronted, out tables oid[], out stamp text, out spellings text[], out problem text)
 language plpgsql stable set plan_cache_mode = force_generic_plan set enable_seqscan = off as $$
 begin
   with recursive part(oid, link, is_child) as (
@@ -84,13 +89,14 @@ begin
     into tables, stamp, problem
     from part, lateral (select xmin made, relkind from pg_class where oid = part.oid offset 0) c;
   -- The query would take t.count for count(t) once that column is gone, and would cast a key to its new type.
-  select concat_ws(' ', f, stamp, string_agg(a.xmin::text, ' ' order by n)),
+  select concat_ws(' ', f, stamp, string_agg(concat_ws(' ', a.xmin, labels(a.atttypid)), ' ' order by n)),
+      array_agg(spelling_of(a.atttypid) order by n) filter (where n > cardinality(f.key_columns)),
       coalesce(problem, min(case
         when tables is null then format('table %s does not exist', table_of(f))
         when a.attname is null then format('column %I does not exist', wanted)
         when n <= cardinality(f.key_kinds) and kind_of(a.atttypid, a.attcollation) is distinct from f.key_kinds[n]
           then format('key column %I now has type %s', wanted, a.atttypid::regtype) end))
-    into stamp, problem
+    into stamp, spellings, problem
     from unnest(f.key_columns || f.value_columns) with ordinality u(wanted, n)
     left join pg_attribute a on a.attrelid = tables[1] and a.attname = wanted;
 end $$;
@@ -132,7 +138,7 @@ begin
           f.name, array_to_string(f.key_columns, '/'), array_to_string(f.key_kinds, ', '));
         continue;
       end if;
-      execute format('select %I($1, $2)', 'rows_' || f.name) into value using parts, seen.tables;
+      execute format('select %I($1, $2, $3)', 'rows_' || f.name) into value using parts, seen.tables, seen.spellings;
       if octet_length(value) > 16777216 then
         refusals[place] := 'the rows of the key are larger than 16 MiB';
         continue;

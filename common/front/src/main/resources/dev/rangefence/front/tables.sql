@@ -40,12 +40,52 @@ create function kind_of(type oid, collated oid) returns text language sql stable
     when type in ('text'::regtype, 'varchar'::regtype)
       and (select collisdeterministic from pg_collation where oid = collated) then 'text' end;
 
--- Whether a value's JSON follows from the row alone. An enum's label, say, changes with no write.
-create function is_plain(type oid) returns boolean language sql stable
-  return exists (select from pg_type t where type in (t.oid, t.typarray) and t.oid = any (
-    '{bool,int2,int4,int8,float4,float8,numeric,text,varchar,bpchar,name,bytea,uuid,json,jsonb,xml,date,
+-- What is left of a type without its domains and arrays, and how many arrays those were.
+create function leaf_of(type oid, out leaf oid, out arrays int) language plpgsql stable as $$
+declare
+  t record;
+begin
+  leaf := type;
+  arrays := 0;
+  loop
+    select typbasetype, typelem, typlen into t from pg_type where oid = leaf;
+    if t.typbasetype <> 0 then
+      leaf := t.typbasetype;
+    elsif t.typelem <> 0 and t.typlen = -1 then
+      leaf := t.typelem;
+      arrays := arrays + 1;
+    else
+      return;
+    end if;
+  end loop;
+end $$;
+
+-- How a value's JSON is made. It is null unless that follows from the row and from labels(). A temporary type
+-- changes, and goes, unseen by the event triggers.
+create function spelling_of(type oid) returns text language plpgsql stable as $$
+declare
+  t record := leaf_of(type);
+begin
+  if t.leaf = any ('{int8,numeric}'::regtype[]::oid[]) then
+    return 'big';
+  elsif t.leaf = any ('{bool,int2,int4,float4,float8,text,varchar,bpchar,name,bytea,uuid,json,jsonb,xml,date,
       time,timetz,timestamp,timestamptz,interval,inet,cidr,macaddr,bit,varbit,int4range,int8range,
-      numrange,daterange,tsrange,tstzrange}'::regtype[]::oid[]));
+      numrange,daterange,tsrange,tstzrange}'::regtype[]::oid[]) then
+    return 'plain';
+  end if;
+  return (select case t.arrays when 0 then 'label' when 1 then 'labels' end
+    from pg_type y join pg_namespace n on n.oid = typnamespace
+    where y.oid = t.leaf and typtype = 'e' and not starts_with(nspname, 'pg_temp_') limit 1);
+end $$;
+
+-- The versions of a type's labels, which change with no write to a table. No built-in type has any.
+create function labels(type oid) returns text language plpgsql stable strict as $$
+declare
+  leaf oid := case when type >= 16384 then (leaf_of(type)).leaf end;
+begin
+  if leaf is null then return null; end if;
+  return (select string_agg(xmin::text, ' ' order by oid) from pg_enum where enumtypid = leaf);
+end $$;
 
 create function has_event_triggers() returns boolean language sql stable
   return 3 = (select count(*)
@@ -136,7 +176,8 @@ begin
         when a.attname is null then 'there is no column %I'
         when a.attgenerated = 'v' then 'column %I is virtual, so no trigger sees it'
         when n > cardinality(f.key_columns) then
-          case when not is_plain(a.atttypid) then 'column %I has type %s, which is not a plain built-in type' end
+          case when spelling_of(a.atttypid) is null
+            then 'column %I has type %s, which is not a plain built-in type, an enum, or a domain or array of one' end
         when kind_of(a.atttypid, a.attcollation) is null then
           'key column %I has type %s, and is no integer, uuid, or text with a deterministic collation'
         when kind_of(a.atttypid, a.attcollation) <> f.key_kinds[n] then 'key column %I now has type %s' end,
@@ -152,6 +193,8 @@ language plpgsql stable set plan_cache_mode = force_generic_plan set jit = off a
 declare
   f fronted;
   parts oid[];
+  has_flush constant boolean := has_flush();
+  guard_problem constant text := guard_problem();
 begin
   for f in select * from fronted order by 1 loop
     name := f.name;
@@ -160,13 +203,13 @@ begin
       when f.paused then 'it is paused'
       when exists (select from pg_class where oid = any (parts) and relpersistence = 'u')
         then 'it is unlogged, so a crash would empty it'
-      when not has_flush() then 'the trigger on rangefence_front.last_word is missing or disabled'
-      else coalesce(guard_problem(), unfitness(f), (
+      when not has_flush then 'the trigger on rangefence_front.last_word is missing or disabled'
+      else coalesce(guard_problem, unfitness(f), (
         select min(format('a trigger on %s is missing or disabled', part::regclass)) from unarmed(f, parts) part)) end;
     shape := case when problem is null then (
       select string_agg(concat_ws(' ', f.name, part,
         (select xmin from pg_inherits where inhrelid = part),
-        (select string_agg(xmin::text, ' ' order by attnum) from pg_attribute
+        (select string_agg(concat_ws(' ', xmin, labels(atttypid)), ' ' order by attnum) from pg_attribute
           where attrelid = part and attname = any (f.key_columns || f.value_columns)),
         (select string_agg(xmin::text, ' ' order by tgname) from pg_trigger
           where tgrelid = part and starts_with(tgname, 'rangefence_'))), ' ' order by part)

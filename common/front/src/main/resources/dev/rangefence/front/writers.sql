@@ -40,7 +40,7 @@ declare
   noted bigint := tally('noted') + 1;
   done text;
 begin
-  -- No longer key can be read.
+  -- No longer key is kept.
   if key is null or length(key) > 508 or strpos(list, ',' || item || ',') > 0 then return; end if;
   if is_restricted() then
     if tally('intents') <= 32 then -- The count may have been taken back.

@@ -25,6 +25,7 @@ final class AdministrationTest extends Stage {
     FrontAdmin heir = keep(new FrontAdmin(url("heir")));
     heir.resume("acl");
     heir.remove("acl");
+    heir.uninstall();
     assertThat(owner.text("select 1 from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
   }
 
@@ -138,14 +139,14 @@ final class AdministrationTest extends Stage {
   @Test
   void removeNeedsNoEventTrigger() throws Exception {
     superuser.run("alter event trigger rangefence_after_ddl disable");
-    admin.remove("acl");
+    removeAndUninstall("acl");
     assertThat(owner.text("select 1 from pg_event_trigger")).isEmpty();
   }
 
   @Test
   void removeNeedsNoRightOnTheTable() throws Exception {
     superuser.run("alter table grants owner to writer");
-    admin.remove("acl");
+    removeAndUninstall("acl");
     assertThat(owner.text("select 1 from pg_trigger")).isEmpty();
   }
 
@@ -153,7 +154,7 @@ final class AdministrationTest extends Stage {
   void setupAndRemoveTakeANameThatIsNoTableAnyMore() throws Exception {
     owner.run("drop table grants; create materialized view grants as select 1 securable");
     setUp();
-    admin.remove("acl");
+    removeAndUninstall("acl");
     assertThat(admin.status().tables()).isEmpty();
   }
 

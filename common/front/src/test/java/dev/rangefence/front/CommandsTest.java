@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CommandsTest extends Stage {
   @Test
-  void removeLeavesTheDatabaseAsItWas() throws Exception {
-    admin.remove("acl");
+  void uninstallLeavesTheDatabaseAsItWas() throws Exception {
+    removeAndUninstall("acl");
     owner.run(
         """
         create table parts(id int) partition by list (id);
@@ -30,7 +30,7 @@ final class CommandsTest extends Stage {
 
     superuser.run(Schemas.guardFor("owner"));
     assertThat(admin.status().tables()).isEmpty();
-    admin.remove("acl");
+    admin.uninstall();
     assertThat(dumped()).isEqualTo(before);
 
     superuser.run(Schemas.guardFor("owner"));
@@ -42,8 +42,64 @@ final class CommandsTest extends Stage {
     assertThat(admin.status().tables())
         .extracting(FrontAdmin.Table::key)
         .containsExactly("sql/by_grantee/grantee");
-    admin.remove("by_grantee");
+    removeAndUninstall("by_grantee");
     assertThat(dumped()).isEqualTo(before);
+  }
+
+  @Test
+  void theSetUpOutlivesTheLastNameAndNoneIsUninstalled() throws Exception {
+    assertThatThrownBy(admin::uninstall).hasMessageContaining("first remove acl");
+    admin.remove("acl");
+    assertThatThrownBy(() -> admin.remove("acl")).hasMessageContaining("under the name 'acl'");
+    addAcl();
+    reopen();
+    assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  @Test
+  void readsGoOnWhileANameGetsOtherColumnsAndNoOldValueOutlivesThat() throws Exception {
+    long generation = standing().generation();
+    owner.run("begin; select rangefence_front.alter_name('acl', value_columns => '{note}')");
+    assertThat(standing().generation()).isZero();
+    assertThat(read("acl/1")).contains("alice");
+    owner.run("commit");
+    assertThat(read("acl/1")).isEqualTo("[{\"note\":null}]");
+
+    reopen();
+    assertThat(standing().generation()).isNotZero().isNotEqualTo(generation);
+    assertThat(write(owner, "update grants set note = 'x' where securable = 1"))
+        .containsExactly("acl/1");
+  }
+
+  @Test
+  void aNameFollowsItsRenamedTableAndKeyAndStaysPaused() throws Exception {
+    admin.pause("acl");
+    owner.run("alter table grants rename securable to id; alter table grants rename to rights");
+    admin.alter("acl", "rights", List.of("ID"), null);
+    assertThat(read("acl/1")).isEqualTo("[{\"grantee\":\"alice\",\"privilege\":\"read\"}]");
+    assertThat(standing().problems()).containsEntry("acl", "it is paused");
+  }
+
+  @Test
+  void aNameMovesToAnotherTableWhoseWritesThenDropItsKeys() throws Exception {
+    owner.run("create table rights as select 1 securable, 'eve' grantee, 'all' privilege");
+    read("acl/1");
+    admin.alter("acl", "rights", null, null);
+    reopen();
+    assertThat(read("acl/1")).contains("eve");
+    assertThat(write(owner, "delete from grants where securable = 2; delete from rights"))
+        .containsExactly("acl/1");
+  }
+
+  @Test
+  void anAlterThatIsRefusedChangesNothing() {
+    long generation = standing().generation();
+    assertThatThrownBy(() -> admin.alter("acl", null, null, List.of("nothing")))
+        .hasMessageContaining("no column nothing");
+    assertThatThrownBy(() -> admin.alter("other", null, null, List.of("note")))
+        .hasMessageContaining("under the name 'other'");
+    assertThat(standing().generation()).isEqualTo(generation);
+    assertThat(read("acl/1")).contains("alice");
   }
 
   private String dumped() throws IOException {
@@ -98,16 +154,19 @@ final class CommandsTest extends Stage {
   }
 
   @Test
-  void theLongestKeyIsDroppedAndALongerOneCannotBeRead() throws Exception {
+  void theLongestKeyThatIsKeptIsDroppedAndALongerOneIsNeverKept() throws Exception {
     admin.add("n", "grants", List.of("grantee"), List.of("securable"));
     reopen();
-    String longest = "x".repeat(Fronted.MAX_KEY_BYTES - "sql/n/".length());
+    String longest = "x".repeat(Fronted.MAX_KEPT_KEY_BYTES - "sql/n/".length());
     assertThat(
             write(
                 owner, "insert into grants values (null, '%s'), (null, '%<sx')".formatted(longest)))
         .containsExactly("n/" + longest);
     assertThat(read("n/" + longest)).isEqualTo("[{\"securable\":null}]");
-    assertThatThrownBy(() -> read("n/x" + longest)).hasMessageContaining("up to 512 bytes");
+    assertThat(fill("n/" + longest).generation()).isNotZero();
+    assertThat(read("n/x" + longest)).isEqualTo("[{\"securable\":null}]");
+    assertThat(fill("n/x" + longest).generation()).isZero();
+    assertThat(read("n/" + "x".repeat(4090))).isEqualTo("[]");
     assertThatThrownBy(() -> read("n/\0")).hasMessageContaining("text in UTF-8");
     assertThatThrownBy(() -> read("none/1")).hasMessageContaining("under the name 'none'");
     assertThatThrownBy(() -> read("")).hasMessageContaining("under the name ''");
@@ -122,7 +181,8 @@ final class CommandsTest extends Stage {
           create table t(id numeric)                                            | is no integer, uuid
           create table t(id char(3))                                            | is no integer, uuid
           create table t(other int)                                             | no column id
-          create type e as enum ('a'); create table t(id int, v e[])            | not a plain built-in type
+          create domain d as money; create table t(id int, v d[])               | not a plain built-in type
+          create type pg_temp.e as enum ('a'); create table t(id int, v e)      | not a plain built-in type
           create table t(id int, v regclass)                                    | not a plain built-in type
           create view t as select 1 id                                          | not an ordinary table
           create table p(id int); create table t() inherits (p)                 | inherits

@@ -97,7 +97,12 @@ final class ComparedTable implements AutoCloseable {
 
   void frontAgain() throws SQLException {
     command(admin -> admin.remove("t"));
+    command(FrontAdmin::uninstall);
     front();
+  }
+
+  void alter() {
+    command(admin -> admin.alter("t", schema + "." + name, by, List.of(value)));
   }
 
   void command(Consumer<FrontAdmin> command) {
@@ -132,7 +137,7 @@ final class ComparedTable implements AutoCloseable {
       try {
         sql(
             "set local statement_timeout = '1s'; set constraints all immediate; update @t set @v ="
-                + " 0");
+                + " @v + 1");
         return;
       } catch (SQLException e) {
         if (seconds > 13 || !"57014".equals(e.getSQLState())) {

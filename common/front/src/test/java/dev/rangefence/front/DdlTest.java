@@ -180,8 +180,9 @@ final class DdlTest extends Stage {
   }
 
   @Test
-  void otherDdlDoesNotDeadlockWithTheLastRemove() throws Exception {
-    runOtherDdlBeside(() -> CompletableFuture.runAsync(() -> admin.remove("acl")));
+  void otherDdlDoesNotDeadlockWithUninstall() throws Exception {
+    admin.remove("acl");
+    runOtherDdlBeside(() -> CompletableFuture.runAsync(admin::uninstall));
   }
 
   private void runOtherDdlBeside(Supplier<CompletableFuture<Void>> command) throws SQLException {
@@ -293,6 +294,7 @@ final class DdlTest extends Stage {
 
   @Test
   void aReadNeverFindsATableEmptyThatWasTruncatedAndFilled() throws Exception {
+    dropShortcuts();
     rewrite("hold_tables", "begin", "begin set lock_timeout = 0;");
     owner.run("begin; truncate grants; insert into grants values (1, 'carol')");
     var values = cache.readTogether(List.of(Key.of("sql/acl/1")));
@@ -467,5 +469,54 @@ final class DdlTest extends Stage {
     sit(CLUSTER);
     reopen();
     assertThat(standing().kept()).containsExactly("acl");
+  }
+
+  /** A superuser's session with no event triggers would do the same. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "alter table grants alter privilege type text using 'none'",
+        "alter table grants disable trigger user",
+        "alter table grants enable row level security",
+        "alter table grants rename to former",
+        "alter schema public rename to former",
+        "alter table other inherit grants",
+        "alter table grants inherit other",
+        "alter function rangefence_front.changed_acl rename to former",
+        "drop function rangefence_front.definition_acl",
+        "alter table rangefence_front.last_word disable trigger flush"
+      })
+  void theNextLeaseNoticesDdlThatNoEventTriggerSaw(String ddl) throws Exception {
+    owner.run("create table other(like grants); create table elder() inherits (other)");
+    owner.run("create table child() inherits (grants); drop table child");
+    reopen();
+    assertThat(standing().generation()).isNotZero();
+    superuser.run(
+        """
+        alter event trigger rangefence_after_ddl disable; alter event trigger rangefence_after_drop disable;
+        %s;
+        alter event trigger rangefence_after_ddl enable always;
+        alter event trigger rangefence_after_drop enable always
+        """
+            .formatted(ddl));
+    assertThat(standing().generation()).isZero();
+  }
+
+  @Test
+  void aLeaseSurveysTheTablesOnlyIfTheirRowsInTheCatalogHaveChanged() throws Exception {
+    admin.add("again", "grants", List.of("grantee"), List.of("note"));
+    owner.run("alter table grants rename to former; create unlogged sequence surveys");
+    superuser.run("set check_function_bodies = off");
+    rewrite("survey", "begin", "begin perform nextval('public.surveys');");
+    assertThat(standing().problems().get("acl")).contains("no table");
+    String surveys = "select last_value from surveys";
+    String before = owner.text(surveys).orElseThrow();
+    standing();
+    owner.run("create table other as select 1 id");
+    standing();
+    assertThat(owner.text(surveys)).contains(before);
+
+    owner.run("create table grants(like former)");
+    assertThat(standing().problems().get("acl")).contains("missing or disabled");
   }
 }

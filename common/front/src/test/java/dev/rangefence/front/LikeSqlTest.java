@@ -138,6 +138,7 @@ final class LikeSqlTest {
       table.mendAndCheck();
     }
     table.command(admin -> admin.remove("t"));
+    table.command(FrontAdmin::uninstall);
     assertThat(table.sql("select nspname from pg_namespace where nspname ~ 'rangefence'"))
         .isEmpty();
   }
@@ -212,7 +213,11 @@ final class LikeSqlTest {
       table.name = name;
     }
     table.check();
-    table.frontAgain();
+    if (act == Act.RENAME_TABLE) {
+      table.frontAgain();
+    } else {
+      table.alter();
+    }
   }
 
   /** The table becomes a partition of one with its name, and in the end is itself again. */

@@ -171,7 +171,7 @@ final class OtherUsersTest extends Stage {
   @Test
   void anIntentCannotBeWorkedOutFromItsKey() throws Exception {
     String first = intentOfAWrite();
-    admin.remove("acl");
+    removeAndUninstall("acl");
     relay.close();
     setUp();
     addAcl();
@@ -192,7 +192,7 @@ final class OtherUsersTest extends Stage {
 
   @Test
   void defaultPrivilegesLetOthersOnlyDump() throws Exception {
-    admin.remove("acl");
+    removeAndUninstall("acl");
     for (String kind : List.of("schemas", "sequences", "tables", "functions")) {
       owner.run("alter default privileges grant all on %s to writer, public".formatted(kind));
     }

@@ -8,6 +8,7 @@ import dev.rangefence.core.Key;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ final class ReadsTest extends Stage {
   /** A read stops before the key {@code acl/N} while the test holds the lock N. */
   @BeforeEach
   void letReadsBeHeld() throws SQLException {
+    dropShortcuts();
     rewrite(
         "parts_of",
         "begin",
@@ -123,8 +125,11 @@ final class ReadsTest extends Stage {
 
   private void readInEverySession(String... keys) throws SQLException {
     hold(9);
-    var warming = Stream.generate(() -> together(keys)).limit(4).toList();
-    await("4 = (select count(*) from pg_locks where not granted and objid = 9)");
+    List<CompletableFuture<?>> warming = new ArrayList<>();
+    while (warming.size() < 4) { // One by one, since reads that wait together share a statement.
+      warming.add(together(keys));
+      await(warming.size() + " = (select count(*) from pg_locks where not granted and objid = 9)");
+    }
     superuser.run("select pg_advisory_unlock(9)");
     warming.forEach(CompletableFuture::join);
   }
@@ -308,5 +313,25 @@ final class ReadsTest extends Stage {
             .formatted(databaseName));
     admin.add("t", "t", List.of("id"), List.of("v"));
     assertThat(read("t/1").split(",", -1)).hasSize(5000);
+  }
+
+  @Test
+  void aTableWhoseMissesAreRefusedHasAProblemUntilOneSucceeds() throws Exception {
+    owner.run("revoke select on grants from owner");
+    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("permission denied");
+    assertThat(standing().problems().get("acl")).contains("permission denied");
+
+    owner.run("grant select on grants to owner");
+    read("acl/1");
+    assertThat(standing().problems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_current_wal_flush_lsn", "pg_stat_get_wal_senders"})
+  void whereTheLogIsHiddenNothingIsKeptAndReadsGoOn(String function) throws Exception {
+    superuser.run("revoke execute on function " + function + " from public");
+    assertThat(standing().kept()).isEmpty();
+    assertThat(standing().problems().get("acl")).contains(function);
+    assertThat(cache.peek(Key.of("sql/acl/1")).join().value().toUtf8()).contains("alice");
   }
 }

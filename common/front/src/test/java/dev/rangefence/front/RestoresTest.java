@@ -109,7 +109,7 @@ final class RestoresTest extends Stage {
     startAfresh();
     load(file);
     assertThatItServes();
-    admin.remove("acl");
+    removeAndUninstall("acl");
     assertThat(owner.text("select 1 from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
   }
 

@@ -35,7 +35,7 @@ final class SchemasTest extends Stage {
 
   @Test
   void theOwnerCanChangeNoCodeOfTheGuardWhateverTheDefaultPrivileges() throws Exception {
-    admin.remove("acl");
+    removeAndUninstall("acl");
     superuser.run("alter default privileges grant all on schemas to owner, public");
     superuser.run(Schemas.guardFor("owner"));
 
@@ -53,7 +53,7 @@ final class SchemasTest extends Stage {
 
   @Test
   void aSuperuserDoesNotTrustAGuardThatAnotherRoleMade() throws Exception {
-    admin.remove("acl");
+    removeAndUninstall("acl");
     owner.run("create schema rangefence_guard");
 
     assertThatThrownBy(() -> superuser.run(Schemas.guardFor("owner")))
@@ -70,14 +70,14 @@ final class SchemasTest extends Stage {
     assertThatThrownBy(server.fill(Key.of("sql/acl/1"))::join)
         .hasMessageContaining("log in as owner");
 
-    admin.remove("acl");
+    removeAndUninstall("acl");
     assertThatThrownBy(() -> mighty.add("acl", "grants", List.of("securable"), List.of("grantee")))
         .hasMessageContaining("log in as the role that owns public.grants");
   }
 
   @Test
   void aRolesNameStaysAName() throws Exception {
-    admin.remove("acl");
+    removeAndUninstall("acl");
     String role = "O'd\\d $$ %s";
     superuser.run("create role \"" + role + "\"");
 

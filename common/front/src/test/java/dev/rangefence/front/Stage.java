@@ -34,7 +34,12 @@ import org.junit.jupiter.api.io.TempDir;
  */
 abstract class Stage implements FrontedStore.Owners {
   static final ClusterId CLUSTER = new ClusterId(1, 77);
-  static final String REVOKE = "update grants set privilege = 'none' where securable = 1";
+
+  /** It changes the row each time, since an update that does not drops nothing. */
+  static final String REVOKE =
+      "update grants set privilege = case privilege when 'none' then 'none again' else 'none' end"
+          + " where securable = 1";
+
   private static final int CLOSING_LOCK = 4242;
   private static final AtomicInteger DATABASES = new AtomicInteger();
 
@@ -113,6 +118,11 @@ abstract class Stage implements FrontedStore.Owners {
     admin.add("acl", "grants", List.of("securable"), List.of("grantee", "privilege"));
   }
 
+  final void removeAndUninstall(String lastName) {
+    admin.remove(lastName);
+    admin.uninstall();
+  }
+
   /** Fronts the columns that the table has now, or its key's if there is no such table. */
   final void addAllColumns(String name, String table, List<String> by) throws SQLException {
     String columns =
@@ -141,6 +151,11 @@ abstract class Stage implements FrontedStore.Owners {
             .orElseThrow();
     assertThat(text).contains(old);
     superuser.run(text.replace(old, replacement));
+  }
+
+  /** Has the database's routine do every read, as it does those that have no shortcut. */
+  final void dropShortcuts() throws SQLException {
+    superuser.run("drop function rangefence_front.shortcut");
   }
 
   final String url(String user) {

@@ -100,6 +100,7 @@ final class UpgradeTest extends Stage {
     assertThat(read("paused/alice")).contains("none");
 
     before.forEach(table -> admin.remove(table.name()));
+    admin.uninstall();
     assertThat(folder.resolve("primary").resolve(dump())).content().doesNotContain("rangefence_");
   }
 

@@ -113,7 +113,7 @@ final class UsersEventTriggersTest extends Stage {
     reopen();
     assertThat(write(owner, WRITE)).containsExactly("acl/1", "names/alice");
     admin.remove("names");
-    admin.remove("acl");
+    removeAndUninstall("acl");
     assertThat(owner.text("select 1 from pg_namespace where nspname ~ 'rangefence'")).isEmpty();
     assertThat(owner.text("select 1 from ddl_log where tag = 'CREATE TRIGGER'")).isPresent();
   }

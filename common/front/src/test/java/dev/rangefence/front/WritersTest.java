@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WritersTest extends Stage {
   @Test
@@ -87,6 +90,74 @@ final class WritersTest extends Stage {
             write(
                 owner, "begin isolation level serializable; insert into grants values (6); commit"))
         .containsExactly("acl/6");
+  }
+
+  @Test
+  void anUpdateThatChangesNoFrontedColumnWaitsForNoRelay() throws Exception {
+    admin.add("notes", "grants", List.of("securable"), List.of("note"));
+    reopen();
+    assertThat(write(owner, "update grants set note = 'x' where securable = 1"))
+        .containsExactly("notes/1");
+    assertThat(write(owner, "update grants set privilege = privilege, note = note")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          numeric  | 1.0     | 1.00
+          float8   | 0       | -0
+          interval | 1 day   | 24 hours
+          json     | [1]     | [ 1]
+          bpchar   | a       | 'a '
+          text     | ''      |
+          """)
+  void anUpdateToAnEqualValueThatIsSpelledOtherwiseDropsTheKey(String type, String was, String is)
+      throws Exception {
+    owner.run("create table t as select 1 id, '%s'::%s v".formatted(was, type));
+    admin.add("t", "t", List.of("id"), List.of("v"));
+    reopen();
+    String before = read("t/1");
+    assertThat(write(owner, "update t set v = " + (is == null ? "null" : "'" + is + "'")))
+        .containsExactly("t/1");
+    assertThat(read("t/1")).isNotEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "alter table grants alter privilege type varchar",
+        "alter table grants rename privilege to former; alter table grants rename note to"
+            + " privilege",
+        "alter table grants drop privilege; alter table grants add privilege text"
+      })
+  void aSessionThatHasComparedAColumnFollowsItsMigration(String ddl) throws Exception {
+    write(owner, "update grants set privilege = 'some'");
+    owner.run(ddl);
+    reopen();
+    assertThat(write(owner, REVOKE)).containsExactly("acl/1");
+  }
+
+  @Test
+  void aWriterThatStallsOnceItHasRungLeavesTheRelaysNextSleepMarked() throws Exception {
+    String ring = "done := pg_cancel_backend((round >> 32)::int);";
+    rewrite("ring", ring, ring + "perform pg_advisory_xact_lock_shared(9);");
+    rewrite("sleep_before", "pg_sleep(0.2)", "pg_sleep(3600)");
+    relay.run("set statement_timeout = 0");
+    superuser.run("select pg_advisory_lock(9)");
+    CompletableFuture<Void> turned =
+        begin(relay, "select rangefence_front.turn(77, '{}', '{}', 0)");
+    await("coalesce(pg_sequence_last_value('rangefence_front.asleep'), 0) <> 0");
+    CompletableFuture<Void> rung =
+        begin(
+            owner,
+            "set search_path = rangefence_front; select ring(pg_sequence_last_value('asleep'))");
+    turned.join();
+    relay.run("select setval('rangefence_front.asleep', 7)"); // As its next sleep does.
+    superuser.run("select pg_advisory_unlock(9)");
+    rung.join();
+    assertThat(owner.text("select last_value from asleep")).contains("7");
   }
 
   @Test
@@ -174,7 +245,7 @@ final class WritersTest extends Stage {
 
   @Test
   void aRelayOfAnEarlierSchemaDoesNothing() throws Exception {
-    admin.remove("acl");
+    removeAndUninstall("acl");
     superuser.run(Schemas.guardFor("owner"));
     addAcl();
     assertThatThrownBy(rounds::turn).hasMessageContaining("is not the relay");

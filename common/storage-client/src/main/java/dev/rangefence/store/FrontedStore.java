@@ -30,7 +30,7 @@ public interface FrontedStore extends AutoCloseable {
   /**
    * @param generation {@link #NO_GENERATION}, or a number of at least 2^62 that never comes back
    * @param kept the names of the tables whose values may be kept in it
-   * @param problems for each other name, why not
+   * @param problems for each other name, why not. A kept one is among them while its misses fail.
    * @param age how much of its term had passed when it was asked for, at most (F14)
    */
   record Standing(long generation, Set<String> kept, Map<String, String> problems, Duration age) {
@@ -74,6 +74,11 @@ public interface FrontedStore extends AutoCloseable {
 
   /** Reads a value that was current at some moment after this call. */
   CompletableFuture<Filled> fill(Key key);
+
+  /** The same, for a value that will not be kept, and so need not be probed. */
+  default CompletableFuture<Filled> peek(Key key) {
+    return fill(key);
+  }
 
   /** Reads values that were all current at one moment after this call (F6). */
   CompletableFuture<List<Bytes>> readTogether(List<Key> keys);

@@ -44,4 +44,13 @@ public interface CallListener {
    * @param nanos the time from the call to its end, retries included
    */
   void onEnd(Kind kind, Outcome outcome, @Nullable Reason reason, long nanos);
+
+  /**
+   * Runs on the caller's thread as a call begins, and returns the listener that hears its end. An
+   * asynchronous call may end on a thread that is in another request, so capture the current trace
+   * here, and not in {@link #onEnd}. What it throws is logged, and this listener is then told.
+   */
+  default CallListener onStart(Kind kind) {
+    return this;
+  }
 }

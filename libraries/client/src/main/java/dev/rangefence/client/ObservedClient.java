@@ -1,5 +1,7 @@
 package dev.rangefence.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.client.CallListener.Kind;
 import dev.rangefence.client.CallListener.Outcome;
 import dev.rangefence.core.Bytes;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Times calls from outside, so that a client which nobody observes pays nothing for it. */
 final class ObservedClient implements RangefenceClient {
   private static final Logger LOG = Log.named(ObservedClient.class.getName());
+
+  private record Start(CallListener listener, long nanos) {}
 
   private final RangefenceClient client;
   private final CallListener listener;
@@ -87,13 +91,13 @@ final class ObservedClient implements RangefenceClient {
   }
 
   private <T extends @Nullable Object> T time(Kind kind, Supplier<T> call) {
-    long startNanos = nanos.getAsLong();
+    Start start = start(kind);
     try {
       T result = call.get();
-      report(kind, Outcome.OK, null, startNanos);
+      report(kind, Outcome.OK, null, start);
       return result;
     } catch (Throwable thrown) {
-      reportFailure(kind, thrown, startNanos);
+      reportFailure(kind, thrown, start);
       throw thrown;
     }
   }
@@ -101,15 +105,15 @@ final class ObservedClient implements RangefenceClient {
   /** The caller gets a future of its own, or its callbacks could run first and be timed too. */
   private <T extends @Nullable Object> CompletableFuture<T> timeAsync(
       Kind kind, Supplier<CompletableFuture<T>> call) {
-    long startNanos = nanos.getAsLong();
+    Start start = start(kind);
     CompletableFuture<T> running = call.get();
     CompletableFuture<T> reported = running.newIncompleteFuture(); // With its rules on waiting.
     running.whenComplete((result, thrown) -> {
       if (thrown == null) {
-        reportResult(kind, result, startNanos);
+        reportResult(kind, result, start);
         reported.complete(result);
       } else {
-        reportFailure(kind, thrown, startNanos);
+        reportFailure(kind, thrown, start);
         reported.completeExceptionally(thrown);
       }
     });
@@ -121,27 +125,27 @@ final class ObservedClient implements RangefenceClient {
     return reported;
   }
 
-  private void reportResult(Kind kind, @Nullable Object result, long startNanos) {
+  private void reportResult(Kind kind, @Nullable Object result, Start start) {
     Object ofWrite = isWrite(kind) ? result : null;
     if (ofWrite instanceof WriteOutcome.Refused refused) {
-      report(kind, Outcome.REFUSED, refused.reason(), startNanos);
+      report(kind, Outcome.REFUSED, refused.reason(), start);
     } else if (ofWrite instanceof BatchOutcome.Refused refused) {
-      report(kind, Outcome.REFUSED, refused.reason(), startNanos);
+      report(kind, Outcome.REFUSED, refused.reason(), start);
     } else if (ofWrite instanceof WriteOutcome.Unknown unknown) {
-      report(kind, Outcome.UNKNOWN, unknown.reason(), startNanos);
+      report(kind, Outcome.UNKNOWN, unknown.reason(), start);
     } else if (ofWrite instanceof BatchOutcome.Unknown unknown) {
-      report(kind, Outcome.UNKNOWN, unknown.reason(), startNanos);
+      report(kind, Outcome.UNKNOWN, unknown.reason(), start);
     } else {
       boolean conflict =
           ofWrite instanceof WriteOutcome.Conflict || ofWrite instanceof BatchOutcome.Conflict;
-      report(kind, conflict ? Outcome.CONFLICT : Outcome.OK, null, startNanos);
+      report(kind, conflict ? Outcome.CONFLICT : Outcome.OK, null, start);
     }
   }
 
-  private void reportFailure(Kind kind, Throwable thrown, long startNanos) {
+  private void reportFailure(Kind kind, Throwable thrown, Start start) {
     Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     Reason reason = cause instanceof ReadException failure ? failure.reason() : null;
-    report(kind, isWrite(kind) ? Outcome.UNKNOWN : Outcome.FAILED, reason, startNanos);
+    report(kind, isWrite(kind) ? Outcome.UNKNOWN : Outcome.FAILED, reason, start);
   }
 
   private static boolean isWrite(Kind kind) {
@@ -149,16 +153,30 @@ final class ObservedClient implements RangefenceClient {
   }
 
   /** A faulty listener must neither cost a caller its outcome nor flood the log. */
-  private void report(Kind kind, Outcome outcome, @Nullable Reason reason, long startNanos) {
+  private void report(Kind kind, Outcome outcome, @Nullable Reason reason, Start start) {
     try {
-      listener.onEnd(kind, outcome, reason, nanos.getAsLong() - startNanos);
+      start.listener.onEnd(kind, outcome, reason, nanos.getAsLong() - start.nanos);
     } catch (Throwable thrown) {
-      LOG.log(
-          listenerHasThrown ? Logger.Level.DEBUG : Logger.Level.WARNING,
-          "a CallListener threw",
-          thrown);
-      listenerHasThrown = true;
+      log(thrown);
     }
+  }
+
+  private Start start(Kind kind) {
+    CallListener ofCall = listener;
+    try {
+      ofCall = requireNonNull(listener.onStart(kind));
+    } catch (Throwable thrown) {
+      log(thrown);
+    }
+    return new Start(ofCall, nanos.getAsLong());
+  }
+
+  private void log(Throwable thrown) {
+    LOG.log(
+        listenerHasThrown ? Logger.Level.DEBUG : Logger.Level.WARNING,
+        "a CallListener threw",
+        thrown);
+    listenerHasThrown = true;
   }
 
   @Override

@@ -91,4 +91,31 @@ class ObservedClientTest {
 
     assertThat(world.await(faulty.putAsync(KEY, VALUE))).isEqualTo(cluster.get(KEY).version());
   }
+
+  @Test
+  void aListenerHearsEachCallWithTheTraceInWhichItBegan() {
+    ThreadLocal<String> trace = new ThreadLocal<>();
+    RangefenceClient traced =
+        plain.observedBy(
+            new CallListener() {
+              @Override
+              public CallListener onStart(Kind started) {
+                String own = trace.get();
+                return (kind, outcome, reason, nanos) -> heard.add(kind + " in " + own);
+              }
+
+              @Override
+              public void onEnd(Kind kind, Outcome outcome, Reason reason, long nanos) {
+                heard.add(kind + " in " + trace.get());
+              }
+            });
+    trace.set("first");
+    var write = traced.putAsync(KEY, VALUE);
+    trace.set("second");
+    var read = traced.getAsync(KEY);
+    trace.set("third");
+    world.await(write);
+    world.await(read);
+    assertThat(heard).containsExactlyInAnyOrder("WRITE in first", "READ in second");
+  }
 }

@@ -1,5 +1,6 @@
 package dev.rangefence.cache;
 
+import dev.rangefence.cache.front.Front;
 import dev.rangefence.protocol.CacheStats.Count;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -49,6 +50,7 @@ final class CacheMeters {
         cache,
         each -> each.frontProblem().isPresent() ? 1 : 0,
         meters);
+    Front.commitWaits(meters);
   }
 
   private static void counter(

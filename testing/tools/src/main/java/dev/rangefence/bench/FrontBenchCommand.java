@@ -14,7 +14,12 @@ import dev.rangefence.front.FrontAdmin;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Output.Table;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,6 +41,15 @@ final class FrontBenchCommand implements Callable<Integer> {
   private static final int HOT_KEYS = 1000;
   private static final int KEYS_PER_READ = 8;
   private static final int READS = 20_000;
+  private static final int MISSES = 10_000;
+  private static final String ROW = "[{\"n\":0}]";
+
+  /** Of one read. */
+  private record Misses(long medianNanos, long cpuNanos) {}
+
+  private interface RowReader {
+    boolean isRight(int id) throws SQLException;
+  }
 
   @Option(
       names = "--runs",
@@ -69,7 +83,7 @@ final class FrontBenchCommand implements Callable<Integer> {
       cluster.admin().reserveFronted().join();
       admin.add("t", "fronted", List.of("id"), List.of("n"));
       IntStream.rangeClosed(1, HOT_KEYS)
-          .mapToObj(id -> client.putAsync(Key.of("own/t/" + id), Bytes.utf8("[{\"n\":0}]")))
+          .mapToObj(id -> client.putAsync(Key.of("own/t/" + id), Bytes.utf8(ROW)))
           .toList()
           .forEach(CompletableFuture::join);
       database.awaitMemoryOf(cluster);
@@ -80,7 +94,9 @@ final class FrontBenchCommand implements Callable<Integer> {
               "COMMIT, 1 WRITER",
               "COMMITS/S, 16 WRITERS",
               "100,000 ROWS",
-              "8 HITS");
+              "8 HITS",
+              "A MISS",
+              "ITS CPU IN THE DATABASE");
       for (int run = 0; run <= runs; run++) {
         for (String table : List.of("plain", "fronted")) {
           String script =
@@ -89,10 +105,18 @@ final class FrontBenchCommand implements Callable<Integer> {
           int commits =
               database.pgbench(script, "-Mprepared", "-c16", "-j2", "-T" + seconds).length;
           long[] alone = database.pgbench(script, "-Mprepared", "-T" + seconds);
+          database.psql("update " + table + " set n = -1", "vacuum " + table);
           long startNanos = System.nanoTime();
           database.psql("update " + table + " set n = 0");
           double bulkSeconds = (System.nanoTime() - startNanos) / 1e9;
           database.psql("vacuum " + table);
+          database.awaitMemoryOf(cluster);
+          Misses misses =
+              table.equals("plain")
+                  ? selects(database)
+                  : misses(
+                      database,
+                      id -> client.get(Key.of("sql/t/" + id)).value().toUtf8().equals(ROW));
           figures.row(
               run == 0 ? "warm-up" : run,
               table,
@@ -101,13 +125,16 @@ final class FrontBenchCommand implements Callable<Integer> {
               "%.2f s".formatted(bulkSeconds),
               "%.0f us"
                   .formatted(
-                      medianReadNanos(client, table.equals("plain") ? "own/t/" : "sql/t/") / 1e3));
+                      medianReadNanos(client, table.equals("plain") ? "own/t/" : "sql/t/") / 1e3),
+              "%.0f us".formatted(misses.medianNanos() / 1e3),
+              "%.0f us".formatted(misses.cpuNanos() / 1e3));
         }
       }
       IO.println(
           "PostgreSQL "
               + database.version()
-              + "; medians; the plain rows' hits are of ordinary keys");
+              + "; medians; the plain rows' hits are of ordinary keys, and their misses are"
+              + " prepared SELECTs");
       figures.print();
 
       CatalogCheck.load(database, admin);
@@ -119,6 +146,36 @@ final class FrontBenchCommand implements Callable<Integer> {
     return Exit.DONE;
   }
 
+  private static Misses selects(ApplicationDatabase database) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(database.primaryUrl());
+        PreparedStatement select =
+            connection.prepareStatement("select n from plain where id = ?")) {
+      return misses(
+          database,
+          id -> {
+            select.setInt(1, id);
+            try (ResultSet row = select.executeQuery()) {
+              return row.next() && row.getInt(1) == 0;
+            }
+          });
+    }
+  }
+
+  /** One at a time, so that none shares a statement. */
+  private static Misses misses(ApplicationDatabase database, RowReader reader) throws SQLException {
+    long[] nanos = new long[MISSES];
+    Duration before = database.cpuTime();
+    for (int i = 0; i < MISSES; i++) {
+      long startNanos = System.nanoTime();
+      if (!reader.isRight(ROWS - i)) {
+        throw new ClusterException("a wrong answer for row " + (ROWS - i));
+      }
+      nanos[i] = System.nanoTime() - startNanos;
+    }
+    Arrays.sort(nanos);
+    return new Misses(nanos[MISSES / 2], database.cpuTime().minus(before).toNanos() / MISSES);
+  }
+
   private static long medianReadNanos(RangefenceClient client, String prefix) {
     RandomGenerator random = new SplittableRandom(1);
     long[] nanos = new long[READS];
@@ -128,7 +185,7 @@ final class FrontBenchCommand implements Callable<Integer> {
       long startNanos = System.nanoTime();
       List<Versioned> answers = client.getAll(keys);
       nanos[i] = System.nanoTime() - startNanos;
-      if (!answers.stream().allMatch(answer -> answer.value().toUtf8().equals("[{\"n\":0}]"))) {
+      if (!answers.stream().allMatch(answer -> answer.value().toUtf8().equals(ROW))) {
         throw new ClusterException("a wrong answer for " + keys);
       }
     }

@@ -14,7 +14,9 @@ import java.util.random.RandomGenerator;
  */
 public final class Fronted {
   public static final String PREFIX = "sql/";
-  public static final int MAX_KEY_BYTES = 512;
+
+  /** A writer has no room to post a longer key, so that is always read from the database. */
+  public static final int MAX_KEPT_KEY_BYTES = 512;
 
   /** An ordinary stored key. It exists before any fronted row is served (F11). */
   public static final Key RESERVATION = Key.of("rangefence-fronts-sql-5f0c1b7e");

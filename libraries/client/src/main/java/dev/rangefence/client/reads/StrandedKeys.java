@@ -1,9 +1,12 @@
 package dev.rangefence.client.reads;
 
+import dev.rangefence.client.Reason;
 import dev.rangefence.client.links.Connection;
+import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.routing.Router;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Fronted;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +31,7 @@ final class StrandedKeys {
   void add(Query<?> query, int slot, @Nullable Connection owner, Runnable attempt) {
     if (owner == null) {
       router.awaitRoute(query, null, attempt);
+      leaveToSql(query, slot);
       return;
     }
     List<Attempt> all = byOwner.computeIfAbsent(owner.address(), unused -> new ArrayList<>());
@@ -37,6 +41,22 @@ final class StrandedKeys {
       router.noteNoRoute(query, owner);
     }
     all.add(new Attempt(query, slot, attempt));
+    leaveToSql(query, slot);
+  }
+
+  /**
+   * The caller of a fronted read can ask its database, so it waits for no lasting outage. Its
+   * attempt stays in line, and so keeps the client looking for a server.
+   */
+  private void leaveToSql(Query<?> query, int slot) {
+    Failure why = query.obstacle;
+    if (why != null
+        && query.needs(slot)
+        && Fronted.hasPrefix(query.set().key(slot))
+        && router.isBlackedOut()) {
+      Reason reason = why.reason() == Reason.DENIED ? Reason.DENIED : Reason.UNAVAILABLE;
+      query.fail(new Failure(reason, "no cache server has answered for 1 s: " + why.detail()));
+    }
   }
 
   private void review(Address address, List<Attempt> all) {
@@ -52,6 +72,7 @@ final class StrandedKeys {
       } else if (out) {
         router.awaitRoute(first.query, owner, () -> review(address, all));
         all.forEach(attempt -> attempt.query.obstacle = first.query.obstacle);
+        List.copyOf(all).forEach(attempt -> leaveToSql(attempt.query, attempt.slot));
         return;
       }
     }

@@ -37,6 +37,7 @@ public final class Router implements ConnectionListener {
   private final Retries retries;
   private final Connections connections;
   private final Outages outages;
+  private final Blackout blackout;
   private final Consumer<int[]> recall;
   private final LeaseAccount leaseAccount;
   private final Runnable onOtherCluster;
@@ -67,6 +68,7 @@ public final class Router implements ConnectionListener {
             loop,
             this);
     this.outages = new Outages(loop.clock());
+    this.blackout = new Blackout(loop.clock());
     this.maps = new MapFollower(seeds, loop, connections, retries, outages);
     this.cluster = new ClusterFollower(network, loop, maps, this::onClusterChanged);
     this.names = new NameAsker(network, loop, connections);
@@ -190,6 +192,14 @@ public final class Router implements ConnectionListener {
     }
   }
 
+  /** Whether each server, or each seed if none is known, has had a problem for a second. */
+  public boolean isBlackedOut() {
+    return blackout.hasLasted(
+        knowsServers()
+            ? anyFrom(0) == null
+            : seeds.stream().allMatch(seed -> connections.problemAt(seed) != null));
+  }
+
   /** Tells {@code operation} why it has no usable server. */
   public void noteNoRoute(Operation<?> operation, @Nullable Connection owner) {
     operation.obstacle = whyNoRoute(owner);
@@ -250,6 +260,7 @@ public final class Router implements ConnectionListener {
       return;
     }
     outages.onReached(connection.address());
+    blackout.end();
     maps.onReached(connection);
     retries.release();
   }

@@ -15,6 +15,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.store.FrontedStore;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +42,14 @@ final class Drops implements FrontedStore.Owners {
   private final Affiliation affiliation;
   private final Loop loop;
   private final Caller<DropMessage> caller;
+  private final Timer waits;
   private volatile boolean closed;
 
   /** How many keys have failed an attempt, and are not yet dropped. */
   private int stuck;
 
-  Drops(Shared shared, Network network, Loop loop) {
+  Drops(Shared shared, Network network, Loop loop, Timer waits) {
+    this.waits = waits;
     this.ownership = shared.ownership();
     this.fronting = shared.fronting();
     this.affiliation = network.affiliation();
@@ -74,6 +78,7 @@ final class Drops implements FrontedStore.Owners {
 
   private final class Job {
     final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final long sinceNanos = loop.clock().nanos();
     private int left;
 
     Job(int keys) {
@@ -105,6 +110,7 @@ final class Drops implements FrontedStore.Owners {
       left -= sent.size() - failed.size();
       if (left == 0) {
         done.complete(null);
+        waits.record(loop.clock().nanos() - sinceNanos, TimeUnit.NANOSECONDS);
       } else if (!failed.isEmpty() && !closed) {
         int failures = Math.min(MAX_PAUSE_MILLIS, failuresBefore + 1);
         loop.schedule(Duration.ofMillis(failures), () -> send(failed, failures));

@@ -10,6 +10,7 @@ import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** What a cache server runs besides, if its cluster fronts a database. */
@@ -39,7 +41,7 @@ public final class Front {
       Loop loop,
       MeterRegistry meters) {
     this.shards = shards;
-    this.drops = new Drops(shared, network, loop);
+    this.drops = new Drops(shared, network, loop, commitWaits(meters));
     this.lease = new GenerationLease(shared, drops::cluster, loop);
     this.dropped =
         Counter.builder("rangefence.front.drops")
@@ -49,9 +51,37 @@ public final class Front {
         MultiGauge.builder("rangefence.front.in.memory")
             .description("1 if this server serves the fronted table from memory")
             .register(meters);
-    this.metering = loop.every(METER_PAUSE, () -> inMemory.register(gaugeRows(), true));
+    this.metering =
+        loop.every(
+            METER_PAUSE,
+            () -> {
+              inMemory.register(gaugeRows(), true);
+              lease
+                  .tables()
+                  .keySet()
+                  .forEach(name ->
+                      FunctionCounter.builder(
+                              "rangefence.front.misses",
+                              shared.fronting().missesOf(name),
+                              LongAdder::sum)
+                          .description(
+                              "Keys of the fronted table that this server read from the database")
+                          .tag("table", name)
+                          .register(meters));
+            });
     server.answer(DropMessage.PROTOCOL, loop, (_, request) -> drop(((Drop) request).keys()));
     shared.fronting().store().relayTo(drops);
+  }
+
+  /** Every cache server has this meter, so that its alert and its panel always have data. */
+  public static io.micrometer.core.instrument.Timer commitWaits(MeterRegistry meters) {
+    return io.micrometer.core.instrument.Timer.builder("rangefence.front.commit.wait")
+        .description("From when this relay saw a commit's keys until every cache had dropped them")
+        .serviceLevelObjectives(
+            IntStream.of(1, 2, 5, 20, 100, 600, 2500, 10_000)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new))
+        .register(meters);
   }
 
   private List<MultiGauge.Row<?>> gaugeRows() {

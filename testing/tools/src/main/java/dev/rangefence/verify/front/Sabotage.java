@@ -10,11 +10,7 @@ public enum Sabotage {
   PROBE("stall", "probe", "pg_try_advisory_xact_lock(intent(", "0 <> (intent("),
 
   /** A writer goes on after one round, whether or not its keys were dropped (F4). */
-  WAIT(
-      "no-relay",
-      "ask",
-      "if await_round(receipt) then",
-      "if await_round(receipt) is not null then"),
+  WAIT("no-relay", "ask", "if received then", "if true then"),
 
   /** The keys that are read together each get a snapshot of their own (F6). */
   TOGETHER("pause", "read_once", "STABLE", "VOLATILE");
@@ -37,6 +33,10 @@ public enum Sabotage {
   }
 
   void apply(ApplicationDatabase database) {
+    if (this == TOGETHER) {
+      // A shortcut is one query, and has no such rule to lose.
+      database.psql("drop function rangefence_front.shortcut, rangefence_front.is_planned_on");
+    }
     database.psql(
         "do $$ begin execute replace(pg_get_functiondef('rangefence_front.%s'::regproc), '%s', '%s'); end $$"
             .formatted(function, rule, replacement));

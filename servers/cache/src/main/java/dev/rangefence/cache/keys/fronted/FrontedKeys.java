@@ -131,8 +131,9 @@ public final class FrontedKeys {
         new Flight(readers, fronting.generationFor(key), tenancy.unbrokenTenureAt(key.position()));
     flights.put(key, flight);
     counters.add(Count.STORAGE_READS);
+    fronting.countMiss(key);
     Futures.whenDone(
-        fronting.store().fill(key),
+        flight.tenure == null ? fronting.store().peek(key) : fronting.store().fill(key),
         loop,
         (filled, failure) -> {
           flights.remove(key);

@@ -1,0 +1,65 @@
+# Making fronting cheap for the database
+
+A trial on the schemas of six catalogs and permission services found the hits excellent, and all else too dear: misses, commits, and an idle server with many names.
+Figures are from PostgreSQL 15 on two or three cores of a busy machine, one run each, unless they say otherwise. Trust their ratios.
+
+## A miss
+
+A miss cost the database 74 times its `SELECT` (2,314 µs against 31), so `front pause` failed 89% of a load that SQL carried four times over.
+In a tight loop, the routine `read` took 730 µs and the probe 110. `read` proves the table's layout twice and parses every name's definition, and nothing was prepared.
+
+| Option | |
+|---|---|
+| Prove the layout once for a generation | The obvious one, since no DDL commits within a generation. But there is none just when all reads go to the database: for 2.3 s after any DDL or `front alter`, and for a paused table. Guarding paused tables too would make each of their migrations empty the whole cache. Not built. |
+| A counter that the event triggers raise | It needs no generation, but makes misses depend on the event triggers, which today they do not. Not built. |
+| Look at the columns' catalog rows in each run | Each further catalog that a query opens cost 3 to 5 µs, and the definition would still have to be parsed. |
+| **Prove it once for a plan** | Chosen. A function that claims to be immutable is called by the planner, under the table's lock, and PostgreSQL already plans anew after each change to the table. |
+
+Two changes take no lock that excludes a query: renaming the schema, and adding a child. Each run looks for those under its own snapshot, which costs 8 µs.
+In a tight loop, counting the client, a shortcut takes 44 µs and the bare `SELECT` 29. The planted bugs are in `model/front-shortcuts.pml`.
+Partitioned tables keep the routine, since partitions come and go with no such lock. So does a result of over 64 KiB: a top-level query holds its lock until its rows are sent, and a paused server must not hold up a migration.
+
+Smaller steps, each by itself:
+
+| | Before | After |
+|---|---|---|
+| The probe passed a volatile argument to a SQL function, which was then planned at each call instead of inlined. That call alone | 26 µs | 3 µs |
+| The reader that rested last takes the next read, where four took turns with cold processor caches | 610 to 820 µs a miss | 450 to 580 µs |
+| A read that will not be kept takes no probe | 395 µs | 215 µs |
+
+**Our wrong guess** was that the tight loop's sum, about 80 µs, would be the price. A process that sleeps between requests runs several times slower: a plain `SELECT` every 500 µs cost 80 to 120 µs, against about 15 in a loop.
+The probe in one SQL expression took 41 µs against 53 in the loop, and no less when paced (250 against 209 and 277), so it was dropped. What is left is two statements and a subtransaction, where SQL has one statement.
+
+## Commits
+
+- **An update of other columns** waited for a round and evicted its key. The trigger now compares the fronted columns with `*=`, by their bytes. `IS DISTINCT FROM` would miss 1.0 becoming 1.00, fail on `json`, and could run a user's operator.
+  Several tests repeated one revocation and expected a drop each time. Their statement now changes the row each time, so that none passes for want of a change.
+- **26 of 1,026 commits waited over 250 ms** on busy cores. A writer woke the relay and only then cleared its mark, which by then could be that of the next sleep. The two lines are swapped.
+- **300 writers kept 20% of the rate of 16** (about 250 commits a second against 1,230). Each looked again every 20 ms while a round was late, which starved the relay and made it later. The wait now grows fourfold each time, up to 500 ms but never past the deadline, and they keep 61% (about 650 against 1,090). The plain table keeps 36% on those two cores.
+  The first version could overshoot the deadline by those 500 ms. An independent test on a very busy machine saw a commit wait 13.06 s, where 12.3 s is promised.
+  A round still acknowledges at most 64, one for each box. One receipt for a whole round would lift that, but a restore can bring back a round's number together with its receipt, which a writer's random ticket rules out. Not built.
+- **A script of n `ALTER TABLE`s** had its whole text searched n times. It is searched once. We did not time that.
+
+**Not met:** a commit's median within 0.5 ms of the plain table's, and a cost that ignores others' locks. Both come from posting keys in `pg_locks`, the only thing that a read-only or uncommitted transaction can show to others in any amount.
+The next thing to try is a mailbox of sequences for the usual commit of a few short keys, with the locks as the way out.
+
+## Many names
+
+Each renewal surveyed every name, which took a whole core at 500 names. The survey is what notices, within 2 s, DDL that no event trigger saw, so doing it less often would have weakened that.
+Instead the session keeps its last survey, and repeats it only if a digest of the catalog rows that it read has changed. While nothing at all commits, even the digest is skipped.
+An idle database now uses 2% of a core with 1 name and with 501. That rest is the logins, the renewals and the relay's rounds.
+
+## Changing a name
+
+`front alter` is `front add` over an existing definition, in one transaction. Reads go on, from the database for 2.3 s, which the shortcuts make bearable.
+An enum's labels change with no write, so their versions are part of the table's shape, and `ALTER TYPE` is judged as DDL on a schema is. A label is spelled with `concat`, since `to_json` would call a cast that the type's owner may add at any time.
+A key of over 512 bytes is read but never kept. A post has 127 locks, and 4 KiB would need 683 of a table that has 64 for each connection. Dropping by hash would keep such keys, but needs a second index in every server.
+
+## When the cluster is down
+
+Each read waited out its 5 s before the application could ask SQL. A read of a fronted key now fails at once when no server has answered for a second. Other keys go on waiting, since their callers have nowhere else to go.
+A client dials only while reads wait. So the failed read's attempt stays in line, and a caller that reads less than once a second always waits its second, or it would be failed for an outage that has long ended.
+
+## Not done
+
+Hits are not counted by name, since that would parse each key on the path of every hit. There is no example for Iceberg's `JdbcCatalog` yet.
