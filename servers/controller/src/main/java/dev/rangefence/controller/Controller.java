@@ -19,6 +19,7 @@ import dev.rangefence.controller.state.WitnessState;
 import dev.rangefence.controller.witness.AbsentVoters;
 import dev.rangefence.controller.witness.LogWitnesses;
 import dev.rangefence.controller.witness.SoleFounder;
+import dev.rangefence.controller.witness.StorageContact;
 import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.controller.witness.StorageWitness;
 import dev.rangefence.core.Address;
@@ -69,6 +70,7 @@ public final class Controller {
   private final Network network;
   private final Affiliation affiliation;
   private final StorageSurvey survey;
+  private final StorageContact contact;
   private final SoleFounder soleFounder;
   private final LogWitnesses logWitnesses;
   private final AbsentVoters absentVoters;
@@ -114,6 +116,7 @@ public final class Controller {
     this.survey = storage.survey();
     this.network = network;
     this.affiliation = network.affiliation();
+    this.contact = new StorageContact(loop, store, machine::state);
     this.soleFounder = new SoleFounder(survey, loop);
     this.absentVoters = new AbsentVoters(loop.clock());
     this.absentees = new Absentees(loop.clock());
@@ -458,8 +461,9 @@ public final class Controller {
               affiliation,
               survey,
               store,
+              contact,
               this);
-      // After an ordinary change of leaders, leases go on even while storage is down. A controller
+      // After an ordinary change of leaders, leases go on without a wait for storage. A controller
       // that has just started may be a copy whose original still runs, so it waits for storage.
       if (sawVouchedLeader && witnessState().halt() == null) {
         startLeader();
@@ -523,6 +527,7 @@ public final class Controller {
               store,
               network,
               looks::afterNextLook,
+              contact::isRecent,
               meters::moved);
       return leader;
     }

@@ -23,6 +23,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -97,7 +98,22 @@ final class ControlPlane {
     admin = new AdminClient(operator, operator.loop(), addresses());
     await(admin.create(closed));
     settle(Duration.ofSeconds(10));
+    awaitEveryRange();
     owners.values().forEach(owner -> owner.events.clear());
+  }
+
+  /** An owner hears a moment after the leader that a range is settled. */
+  private void awaitEveryRange() {
+    for (int millis = 0; writableRanges() < settings.ranges(); millis++) {
+      assertThat(millis).as("every range takes writes in time").isLessThan(10_000);
+      runFor(Duration.ofMillis(1));
+    }
+  }
+
+  private int writableRanges() {
+    return owners.values().stream()
+        .mapToInt(owner -> Collections.frequency(owner.events, "writable"))
+        .sum();
   }
 
   void startController(String name) {

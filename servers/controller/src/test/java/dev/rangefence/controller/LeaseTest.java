@@ -304,7 +304,7 @@ class LeaseTest extends Story {
     cluster.runFor(seconds(30));
     cluster.storage.setDown(false);
     cluster.runFor(seconds(5));
-    assertThat(a.events).isEmpty();
+    assertThat(a.events).containsExactly("lease lapsed", "lease valid");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.rangefence.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.cache.owner.Tenure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -13,10 +14,46 @@ import org.opentest4j.AssertionFailedError;
  */
 class ReplacedNodesTest extends Story {
   @Test
-  @ExpectedToFail(
-      value = "to the old controllers this is an outage of storage, during which hits go on",
-      withExceptions = AssertionFailedError.class)
   void oldControllersLetNoServerAnswerAfterARecovery() {
+    recoverBesideTheOldControllers();
+    cluster.runFor(seconds(60));
+
+    assertThat(a.serves(POSITION)).as("hits beside the new owner").isFalse();
+  }
+
+  @Test
+  void hitsEndBeforeARecoveryCouldHoweverOftenTheLeadChanges() {
+    cluster.wires.values().forEach(wire -> wire.cut = true);
+    for (int i = 0; i < 6; i++) {
+      cluster.runFor(seconds(2));
+      cluster.running.get(cluster.leader()).handOver();
+    }
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(a.serves(POSITION)).as("hits, 12 s after the last word of storage").isFalse();
+      cluster.runFor(seconds(0.1));
+    }
+  }
+
+  @Test
+  void hitsGoOnInAShortOutageOfStorageAndResumeUnderTheSameTenureAfterALongOne() {
+    Tenure tenure = a.agent.tenureAt(POSITION);
+    cluster.wires.values().forEach(wire -> wire.cut = true);
+    cluster.runFor(seconds(2));
+    cluster.running.get(cluster.leader()).handOver();
+    for (int i = 0; i < 60; i++) {
+      cluster.runFor(seconds(0.1));
+      assertThat(a.serves(POSITION)).isTrue();
+    }
+
+    cluster.runFor(seconds(60));
+    cluster.wires.values().forEach(wire -> wire.cut = false);
+
+    cluster.runUntil(() -> a.writes(POSITION), seconds(5));
+    assertThat(a.agent.tenureAt(POSITION)).isSameAs(tenure);
+  }
+
+  private void recoverBesideTheOldControllers() {
     ControlPlane successor = new ControlPlane(2, folder.resolve("successor"), settings(), 1);
     List<String> controllers = List.copyOf(successor.controllers.keySet());
     controllers.forEach(successor::crashController);
@@ -31,9 +68,6 @@ class ReplacedNodesTest extends Story {
 
     successor.await(successor.admin.withTimeout(seconds(50)).recover());
     successor.settle(seconds(30));
-    cluster.runFor(seconds(60));
-
-    assertThat(a.serves(POSITION)).as("hits beside the new owner").isFalse();
   }
 
   @Test

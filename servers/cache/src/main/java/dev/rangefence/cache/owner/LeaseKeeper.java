@@ -387,7 +387,11 @@ final class LeaseKeeper {
         storageRenewals.beforeRenewal(lease, vouched);
         lease.extend(asked, granted);
         storageRenewals.afterRenewal(lease, vouched);
-        lastWarning = "";
+        if (granted.isNegative()) {
+          warnOnce("the controllers renew no lease until storage answers them");
+        } else {
+          lastWarning = "";
+        }
         long roundTripNanos = loop.clock().nanos() - asked.nanos();
         asked = null;
         backoff.reset();

@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -60,6 +61,7 @@ public final class Leader {
   /** Null on Rangefence's own storage. */
   @Nullable HistoryJudge history;
 
+  final BooleanSupplier hasHeardStorage;
   private final Consumer<Runnable> afterNextLook;
   private boolean vouched;
   private boolean granting;
@@ -77,6 +79,7 @@ public final class Leader {
    *
    * @param state must hold all that earlier leaders committed (L3)
    * @param afterNextLook runs a task once storage has vouched anew
+   * @param hasHeardStorage whether storage has lately shown no recovery's fence (I6)
    * @param movedInNanos hears how long each move took that an operator asked for
    */
   public Leader(
@@ -88,9 +91,11 @@ public final class Leader {
       Store store,
       Network network,
       Consumer<Runnable> afterNextLook,
+      BooleanSupplier hasHeardStorage,
       LongConsumer movedInNanos) {
     this.store = store;
     this.afterNextLook = afterNextLook;
+    this.hasHeardStorage = hasHeardStorage;
     this.self = self;
     this.settings = settings;
     this.state = state;

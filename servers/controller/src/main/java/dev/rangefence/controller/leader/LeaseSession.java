@@ -157,7 +157,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
         call,
         new Welcome(
             known.id(),
-            promisedTerm(),
+            term(),
             holder.changes(),
             grants,
             leader.leaderTerm.controllers(),
@@ -178,7 +178,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
             link.send(
                 call,
                 new Renewed(
-                    promisedTerm(),
+                    term(),
                     leader.leaderTerm.controllers(),
                     leader.isVouchedEverywhere(),
                     leader.leaderTerm.applied()));
@@ -186,6 +186,16 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           }
         },
         link::close);
+  }
+
+  /**
+   * A recovery may have replaced controllers that do not hear storage, so they promise nothing
+   * (I6). The session goes on, since a database is admitted only with the servers' reports.
+   */
+  private Duration term() {
+    return leader.hasHeardStorage.getAsBoolean()
+        ? promisedTerm()
+        : LeaseMessage.FENCE_GRACE.negated();
   }
 
   /** However long the lease's own term is. A cluster in this one's place cannot know that (I3). */

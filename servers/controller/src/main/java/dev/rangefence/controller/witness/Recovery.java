@@ -37,8 +37,12 @@ import org.jspecify.annotations.Nullable;
  * whether it fronts tables (F10).
  */
 final class Recovery implements GuardInstaller.Listener {
-  /** An owner stops after nine tenths of a term, which leaves room for drift and one more look. */
-  private static final Duration WAIT = ControllerSettings.MAX_TERM.plusMillis(1500);
+  /**
+   * An owner stops after nine tenths of a term, which leaves room for drift and one more look. This
+   * also outlasts controllers that cannot look: their {@link StorageContact}, then one promised
+   * term with its grace, and drift.
+   */
+  private static final Duration WAIT = ControllerSettings.MAX_TERM.plusMillis(1750);
 
   private final LeaderTerm leaderTerm;
   private final Store store;

@@ -116,6 +116,7 @@ public final class StorageWitness {
   private final Affiliation affiliation;
   private final StorageSurvey survey;
   private final Store store;
+  private final StorageContact contact;
   private final Listener listener;
   private final List<Runnable> afterNextLook = new ArrayList<>();
   private final DatabaseCheck databaseCheck;
@@ -134,6 +135,7 @@ public final class StorageWitness {
   private long foundNanos;
 
   private long lookedNanos;
+  private long lookedWallMillis;
   private long waitingSinceNanos;
   private int failedLooks;
   private volatile @Nullable String trouble;
@@ -148,6 +150,7 @@ public final class StorageWitness {
       Affiliation affiliation,
       StorageSurvey survey,
       Store store,
+      StorageContact contact,
       Listener listener) {
     this.self = self;
     this.leaderTerm = leaderTerm;
@@ -156,6 +159,7 @@ public final class StorageWitness {
     this.affiliation = affiliation;
     this.survey = survey;
     this.store = store;
+    this.contact = contact;
     this.listener = listener;
     this.databaseCheck = new DatabaseCheck(leaderTerm);
     this.ledSinceNanos = leaderTerm.nanos();
@@ -269,7 +273,7 @@ public final class StorageWitness {
     lookedNanos = leaderTerm.nanos();
     List<Runnable> waiting = List.copyOf(afterNextLook);
     afterNextLook.clear();
-    long wallMillis = leaderTerm.loop().clock().wallMillis();
+    lookedWallMillis = leaderTerm.loop().clock().wallMillis();
     ClusterId ours = state.witnessState().cluster();
     AdminMessage.Founding given = word;
     word = null;
@@ -287,7 +291,7 @@ public final class StorageWitness {
                 afterNextLook.addAll(waiting);
                 waitingFor = vouched ? null : describe(Causes.unwrap(failure));
               } else if (vouched && ours != null) {
-                listener.onAgreed(ours, wallMillis);
+                listener.onAgreed(ours, lookedWallMillis);
                 waiting.forEach(sawAll ? Runnable::run : afterNextLook::add);
               } else if (state.witnessState().halt() == null) {
                 afterNextLook.addAll(waiting);
@@ -410,6 +414,9 @@ public final class StorageWitness {
       listener.onSilent(found.silent());
     }
     sawAll = found.isComplete();
+    if (!isBehind(found)) {
+      contact.note(lookedNanos, lookedWallMillis);
+    }
     if (isBehind(found) && !rebuilding && !wasLent(found.highest())) {
       return haltAsOld();
     } else if (!sawAll && (isBehind(found) || halt != null || !state.hasBegun())) {
