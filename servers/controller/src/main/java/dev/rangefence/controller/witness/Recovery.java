@@ -42,7 +42,7 @@ final class Recovery implements GuardInstaller.Listener {
    * also outlasts controllers that cannot look: their {@link StorageContact}, then one promised
    * term with its grace, and drift.
    */
-  private static final Duration WAIT = ControllerSettings.MAX_TERM.plusMillis(1750);
+  private static final Duration WAIT = ControllerSettings.MAX_TERM.plusMillis(1500);
 
   private final LeaderTerm leaderTerm;
   private final Store store;
