@@ -17,10 +17,12 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteOptions;
 
@@ -119,7 +121,18 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
         new RocksEngine(
             folder, new EngineContext(options, writes, janitor, disk, pace, reads, open));
     open.add(engine);
+    addBackgroundThreads();
     return engine;
+  }
+
+  /**
+   * RocksDB's pools belong to the process, and it sizes them for one database. A flush waits for
+   * the disk all the way, so one thread cannot keep up with several.
+   */
+  private void addBackgroundThreads() {
+    Env.getDefault()
+        .incBackgroundThreadsIfNeeded(open.size(), Priority.HIGH)
+        .incBackgroundThreadsIfNeeded(open.size(), Priority.LOW);
   }
 
   @Override
