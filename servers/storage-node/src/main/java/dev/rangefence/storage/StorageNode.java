@@ -59,7 +59,7 @@ public final class StorageNode implements RunningNode {
             settings.folder(),
             host.network(),
             host.server(),
-            host.newLoop("raft"),
+            host.newLoops("raft", JRaftConsensus.LANES),
             raft,
             disk);
     engines = new RocksEngines(settings.cacheBytes(), disk);

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,26 +31,35 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /** A node's replicas, each in a subfolder named after its group. A process has one of these. */
 public final class JRaftConsensus implements Consensus {
+  /** The most loops that a node's groups can use. */
+  public static final int LANES = 8;
+
   private static final Duration DISK_CHECK_PAUSE = Duration.ofMillis(100);
 
   /** No group's name starts so. */
   private static final String DESTROYED = ".destroyed-";
 
   private final Path folder;
+  private final List<NodeContext> lanes;
+
+  /** The first lane's, for what they all share. */
   private final NodeContext context;
+
   private final Timer diskCheck;
   private final Map<String, Supervisor<?, ?>> open = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Void>> destroying = new HashMap<>();
   private final Set<String> stored;
 
-  private JRaftConsensus(Path folder, Set<String> stored, NodeContext context) {
+  private JRaftConsensus(Path folder, Set<String> stored, List<NodeContext> lanes) {
     this.folder = folder;
     this.stored = stored;
-    this.context = context;
+    this.lanes = lanes;
+    this.context = lanes.getFirst();
     this.diskCheck = context.loop().every(DISK_CHECK_PAUSE, context.disk()::measure);
   }
 
@@ -64,7 +74,7 @@ public final class JRaftConsensus implements Consensus {
       Member self, Path folder, Network network, Server server, Loop loop, RaftSettings settings)
       throws IOException {
     DiskSpace disk = DiskSpace.of(Folders.create(folder), settings.reserveBytes());
-    return start(self, folder, network, server, loop, settings, disk);
+    return start(self, folder, network, server, List.of(loop), settings, disk);
   }
 
   /** The name of the node whose replicas are in {@code folder}, if it has any. */
@@ -78,33 +88,44 @@ public final class JRaftConsensus implements Consensus {
     return Optional.empty();
   }
 
-  /** Starts on a {@code disk} that the caller watches too. This keeps measuring it. */
+  /**
+   * Starts on a {@code disk} that the caller watches too. This keeps measuring it.
+   *
+   * @param loops up to {@link #LANES}, over which the groups are spread
+   */
   public static Consensus start(
       Member self,
       Path folder,
       Network network,
       Server server,
-      Loop loop,
+      List<Loop> loops,
       RaftSettings settings,
       DiskSpace disk)
       throws IOException {
     Set<String> stored = survey(Folders.create(folder), self);
-    NodeContext context =
-        new NodeContext(
-            self,
-            settings,
-            loop,
-            Workers.orStop(
-                Executors.newCachedThreadPool(
-                    Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
-                loop),
-            new Caller<>(network, RaftMessage.PROTOCOL, loop),
-            new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
-            new Caller<>(network, SuccessionMessage.PROTOCOL, loop),
-            new DiskShare(),
-            disk);
-    JRaftConsensus consensus = new JRaftConsensus(folder, stored, context);
-    new Switchboard(consensus.open, context).serveOn(server);
+    Executor workers =
+        Workers.orStop(
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
+            loops.getFirst());
+    DiskShare copies = new DiskShare();
+    List<NodeContext> lanes = new ArrayList<>();
+    for (int lane = 0; lane < LANES; lane++) {
+      Loop loop = loops.get(lane % loops.size());
+      lanes.add(
+          new NodeContext(
+              self,
+              settings,
+              loop,
+              workers,
+              Lanes.caller(lane, network, loop),
+              new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
+              new Caller<>(network, SuccessionMessage.PROTOCOL, loop),
+              copies,
+              disk));
+    }
+    JRaftConsensus consensus = new JRaftConsensus(folder, stored, lanes);
+    new Switchboard(consensus.open, lanes).serveOn(server);
     return consensus;
   }
 
@@ -131,7 +152,8 @@ public final class JRaftConsensus implements Consensus {
       Loop loop,
       Witnesses witnesses) {
     Names.check("group", name);
-    Group<C, R> group = new Group<>(name, folder.resolve(name), machine, loop, witnesses, context);
+    NodeContext lane = lanes.get(Lanes.numberOf(name));
+    Group<C, R> group = new Group<>(name, folder.resolve(name), machine, loop, witnesses, lane);
     Supervisor<C, R> supervisor = new Supervisor<>(group);
     if (open.putIfAbsent(name, supervisor) != null) {
       throw new IllegalStateException("group " + name + " is open already");
@@ -172,9 +194,11 @@ public final class JRaftConsensus implements Consensus {
     }
     ends.forEach(end -> end.exceptionally(failure -> null).join());
     diskCheck.cancel();
-    context.peers().close();
-    context.snapshotPeers().close();
-    context.successors().close();
+    for (NodeContext lane : lanes) {
+      lane.peers().close();
+      lane.snapshotPeers().close();
+      lane.successors().close();
+    }
   }
 
   private CompletableFuture<Void> folderFree(String name) {

@@ -16,7 +16,8 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /**
- * What all the replicas of one node share.
+ * What the replicas of one of a node's {@link Lanes} share. The loop and the callers are the lane's
+ * own.
  *
  * @param loop the <i>peer loop</i>, which carries their traffic and makes their decisions
  * @param workers for whatever waits on a disk

@@ -9,7 +9,10 @@ import dev.rangefence.raft.admission.Inquiry;
 import dev.rangefence.raft.admission.Report;
 import java.util.List;
 
-/** What replicas say to each other. All groups share one connection each way between two nodes. */
+/**
+ * What replicas say to each other. Two nodes have a connection each way for each of the {@link
+ * Lanes}.
+ */
 sealed interface RaftMessage {
   /** An append is full at this size, and may go past it by one command. */
   int APPEND_BYTES = 1 << 20;

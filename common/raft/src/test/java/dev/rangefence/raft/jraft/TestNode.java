@@ -66,7 +66,7 @@ final class TestNode {
 
   private void listen(Address address) throws IOException {
     Identity identity = new Identity("test", name, Role.STORAGE);
-    loops = new Loops(name, 2);
+    loops = new Loops(name, 3);
     server = NettyServer.bind(address, identity, new Affiliation(), Security.none(), loops);
     member = new Member(name, server.address());
     Wires wires =
@@ -80,7 +80,7 @@ final class TestNode {
             folder,
             wires,
             server,
-            loops.list().get(0),
+            List.of(loops.list().get(0), loops.list().get(2)),
             group.settings,
             new DiskSpace(() -> freeBytes, group.settings.reserveBytes()));
   }

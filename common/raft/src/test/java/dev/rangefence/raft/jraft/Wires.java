@@ -3,6 +3,7 @@ package dev.rangefence.raft.jraft;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Peer;
@@ -15,6 +16,9 @@ import java.util.function.Function;
 
 /** One node's real network, less the messages that a test wants lost or late. */
 final class Wires implements Network {
+  /** What the other end of each link is taken to know. */
+  volatile ClusterVersion peerVersion = ClusterVersion.CURRENT;
+
   private final Network real;
   private final BiPredicate<Address, Object> lost;
   private final Function<Address, Duration> delay;
@@ -84,6 +88,11 @@ final class Wires implements Network {
       @Override
       public Peer peer() {
         return link.peer();
+      }
+
+      @Override
+      public ClusterVersion peerVersion() {
+        return peerVersion;
       }
 
       @Override
