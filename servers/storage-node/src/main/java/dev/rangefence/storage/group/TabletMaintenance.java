@@ -38,6 +38,9 @@ final class TabletMaintenance {
   private static final Logger LOG = System.getLogger(TabletMaintenance.class.getName());
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(10);
 
+  /** Nobody waits for tombstones to go, so that takes only a fifth of the time. */
+  private static final int REST_PER_SWEEP_TIME = 4;
+
   /** An install stores all of its tablet's guards anew, which takes about 1 µs for each. */
   private static final int MAX_GUARD_FRAGMENTS = 256;
 
@@ -172,13 +175,18 @@ final class TabletMaintenance {
   }
 
   private void sweep(Cursor cursor) {
+    long startNanos = term.loop.clock().nanos();
     term.read(records -> records.tombstones(cursor))
         .thenCompose(slice -> forget(slice.records()).thenApply(_ -> slice))
         .whenComplete((slice, _) -> {
           if (slice == null || slice.next() == null) {
             sweepLater();
           } else {
-            sweep(slice.next());
+            Cursor next = slice.next();
+            long tookNanos = term.loop.clock().nanos() - startNanos;
+            term.loop.schedule(
+                Math.min(REST_PER_SWEEP_TIME * tookNanos, SWEEP_PAUSE.toNanos()),
+                () -> sweep(next));
           }
         });
   }
