@@ -5,11 +5,12 @@ import dev.rangefence.raft.disk.FileCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The state that a group replicates. All calls come on the replica's loop, in this order:
  *
- * <pre>( open ( apply | snapshot | restore | onLead | onStepDown )* close )*</pre>
+ * <pre>( open ( prepare | apply | snapshot | restore | onLead | onStepDown )* close )*</pre>
  *
  * <p>A machine is closed and opened again when its replica recovers from a fault, possibly with an
  * emptied folder. Anything that it throws is such a fault.
@@ -60,6 +61,15 @@ public interface StateMachine<C, R> {
    */
   default long appliedIndex() {
     return 0;
+  }
+
+  /**
+   * Begins the reading that {@code command} will need, so that its apply does not hold the loop
+   * while the disk works. The apply waits for the result, which may come on any thread. The command
+   * may never be applied, and others may be applied first.
+   */
+  default CompletableFuture<?> prepare(C command) {
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Applies {@code entries} in order, the same on every replica, and gives a result for each. */

@@ -42,6 +42,8 @@ public final class StorageNode implements RunningNode {
 
   private final RocksEngines engines;
   private final ExecutorService readers;
+  private final ExecutorService lookUps =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("look-up-", 0).daemon().factory());
   private final Consensus consensus;
   private final StorageServer server;
   private final ControllerLogWitness controllerLog;
@@ -77,6 +79,7 @@ public final class StorageNode implements RunningNode {
                 host.network(),
                 engines,
                 workers,
+                Workers.orStop(lookUps, first),
                 () -> askControllers(host.network(), first, AdminClient::takeFloor),
                 settings.splitBytes(),
                 settings.faultTesting(),
@@ -140,6 +143,7 @@ public final class StorageNode implements RunningNode {
     server.close();
     consensus.close();
     readers.close();
+    lookUps.close();
     engines.close();
   }
 }

@@ -157,6 +157,7 @@ final class SimStorage {
                     process,
                     MemoryEngine.OPENER,
                     task -> diskReads.thenRun(() -> readers.execute(task)),
+                    Runnable::run,
                     this::floor,
                     splitBytes,
                     faultTesting,

@@ -356,6 +356,7 @@ final class SimCluster {
             process,
             _ -> new MemoryEngine(() -> process.core().spend(rowNanos)),
             process.newLoop(),
+            Runnable::run,
             new AdminClient(process, process.loop(), controllerAddresses())::takeFloor,
             64 << 10,
             true,

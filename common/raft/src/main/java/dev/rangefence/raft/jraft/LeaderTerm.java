@@ -41,6 +41,7 @@ final class LeaderTerm<C, R> {
   /** A command on its way through the log. JRaft runs it as a closure only if that fails. */
   final class Submission implements Closure {
     final C command;
+    final CompletableFuture<Void> prepared = new CompletableFuture<>();
     private final int bytes;
     private final LeaderLease.Start start = lease.start();
     private final CompletableFuture<Outcome<R>> outcome = new CompletableFuture<>();
@@ -130,6 +131,8 @@ final class LeaderTerm<C, R> {
     pending.add(submission);
     pendingBytes += submission.bytes;
     node.apply(new Task(data, submission, leadingTerm));
+    // After that, so that the machine reads while the entry travels.
+    machine.prepare(command).whenComplete((_, _) -> submission.prepared.complete(null));
     return submission.outcome;
   }
 

@@ -159,6 +159,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     logBytes.addAndGet(bytes);
     lastBatch.join();
     applying.start();
+    awaitPrepared(entries, submissions);
     LogPoint end = last;
     lastBatch =
         post(() -> {
@@ -169,6 +170,28 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
           markers.forEach(Runnable::run);
           applying.stop();
         });
+  }
+
+  /** A long batch from a cold disk is no stall, so each entry has the whole limit to itself. */
+  private void awaitPrepared(
+      List<Entry<C>> entries, List<LeaderTerm<C, R>.@Nullable Submission> submissions) {
+    List<CompletableFuture<?>> reads = new ArrayList<>(entries.size());
+    List<C> others = new ArrayList<>();
+    for (int i = 0; i < entries.size(); i++) {
+      LeaderTerm<C, R>.Submission own = submissions.get(i);
+      if (own == null) {
+        others.add(entries.get(i).command());
+      } else {
+        reads.add(own.prepared);
+      }
+    }
+    if (!others.isEmpty()) {
+      post(() -> others.forEach(command -> reads.add(machine.prepare(command)))).join();
+    }
+    for (CompletableFuture<?> read : reads) {
+      read.handle((_, _) -> true).join();
+      applying.start();
+    }
   }
 
   private void apply(

@@ -91,6 +91,11 @@ final class FakeReplica<C, R> implements Replica<C, R> {
     } else {
       loop.execute(() -> outcome.complete(new Outcome.Refused<>(Outcome.Reason.NOT_LEADER)));
     }
+    post(() -> {
+      if (leading()) {
+        var _ = machine.prepare(command); // No apply waits for it here, so they race.
+      }
+    });
     return outcome;
   }
 

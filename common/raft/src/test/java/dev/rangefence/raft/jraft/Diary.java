@@ -27,6 +27,11 @@ class Diary implements StateMachine<Diary.Line, Integer> {
   /** Applying waits for this, as it would for a disk that hangs. */
   volatile CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
 
+  /** What {@link #prepare} waits for. */
+  volatile CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
+
+  final List<String> prepared = new CopyOnWriteArrayList<>();
+
   volatile boolean failing;
 
   volatile boolean readsHang;
@@ -45,6 +50,12 @@ class Diary implements StateMachine<Diary.Line, Integer> {
   @Override
   public void open(Path folder) throws IOException {
     lines.clear();
+  }
+
+  @Override
+  public CompletableFuture<?> prepare(Line line) {
+    prepared.add(line.text());
+    return reading;
   }
 
   @Override

@@ -101,7 +101,7 @@ public final class Group {
     this.loop = loop;
     this.context = context;
     this.transfers = new Caller<>(context.network(), TransferMessage.PROTOCOL, loop);
-    this.machine = new TabletMachine(id, context.engines(), this::setLeading);
+    this.machine = new TabletMachine(id, context.engines(), context.lookUps(), this::setLeading);
     this.backups = new BackupViews(loop, machine, context.readers());
     replica.complete(
         context

@@ -121,23 +121,13 @@ final class LeaderTerm {
   /** Like {@link Replica#submit}, but an applied outcome comes only once it may be acted on. */
   CompletableFuture<Outcome<Result>> submit(Command command) {
     long startNanos = loop.clock().nanos();
-    CompletableFuture<Outcome<Result>> submitted = replica.submit(command);
-    loop.execute(() -> prepare(command));
-    return submitted.thenCompose(outcome ->
-        outcome instanceof Outcome.Applied
-            ? gate.pass(loop.clock().nanos() - startNanos)
-                .thenApply(passed -> passed ? outcome : new Outcome.InDoubt<Result>())
-            : CompletableFuture.completedFuture(outcome));
-  }
-
-  private void prepare(Command command) {
-    try {
-      if (!over) {
-        machine.prepare(command);
-      }
-    } catch (UncheckedIOException | MalformedException damage) {
-      replica.reportDamage(damage);
-    }
+    return replica
+        .submit(command)
+        .thenCompose(outcome ->
+            outcome instanceof Outcome.Applied
+                ? gate.pass(loop.clock().nanos() - startNanos)
+                    .thenApply(passed -> passed ? outcome : new Outcome.InDoubt<Result>())
+                : CompletableFuture.completedFuture(outcome));
   }
 
   /** Fails with a {@link StorageAdminException} unless the command is applied and accepted. */

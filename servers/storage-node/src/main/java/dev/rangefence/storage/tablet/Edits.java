@@ -14,6 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,7 @@ final class Edits {
   private record Pending(@Nullable Head stored, @Nullable Head head, @Nullable Bytes value) {}
 
   private final Engine engine;
+  private final LookUps lookUps;
   private final List<Engine.Edit> edits = new ArrayList<>();
   private final Map<Key, Pending> pending = new LinkedHashMap<>();
   private final Map<Key, Optional<Head>> heads = new LinkedHashMap<>(16, 0.75f, true);
@@ -40,8 +44,9 @@ final class Edits {
   private boolean deletesRange;
   private boolean putCompressed;
 
-  Edits(Engine engine) {
+  Edits(Engine engine, Executor workers) {
     this.engine = engine;
+    this.lookUps = new LookUps(engine, workers);
   }
 
   /** Sees these edits' own changes to single records. */
@@ -49,14 +54,25 @@ final class Edits {
     return heads.computeIfAbsent(key, this::read).orElse(null);
   }
 
-  /** Has a head ready for a change that may never come. Call it only while no edits are open. */
-  void lookUpEarly(Key key) {
-    head(key);
-    forgetOldHeads();
+  /** Has heads ready for changes that may never come. Call it only while no edits are open. */
+  CompletableFuture<Void> lookUpEarly(List<Key> keys) {
+    // Asking for a head that is kept also keeps it for longer.
+    return lookUps.begin(keys.stream().filter(key -> heads.get(key) == null).toList());
+  }
+
+  /** Drops what was looked up for changes that have come and gone without it. */
+  void forgetLookUps(Supplier<List<Key>> keys) {
+    if (!lookUps.isEmpty()) {
+      keys.get().forEach(lookUps::forget);
+    }
+  }
+
+  void forgetLookUps() {
+    lookUps.forgetAll();
   }
 
   private Optional<Head> read(Key key) {
-    Head head = Head.decodeOrNull(engine.get(Rows.row(Rows.HEAD, key)));
+    Head head = Head.decodeOrNull(lookUps.take(key));
     headKeyBytes += key.length();
     return Optional.ofNullable(head);
   }
@@ -107,6 +123,7 @@ final class Edits {
   void deleteRecords(Interval interval) {
     addPending();
     deletesRange = true;
+    lookUps.forgetAll();
     for (byte kind : new byte[] {Rows.HEAD, Rows.VALUE, Rows.TOMBSTONE}) {
       edits.add(new Engine.DeleteRange(Rows.start(kind, interval), Rows.end(kind, interval)));
     }

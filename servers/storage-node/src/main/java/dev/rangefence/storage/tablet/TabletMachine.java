@@ -2,17 +2,19 @@ package dev.rangefence.storage.tablet;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.core.Key;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.disk.FileCheck;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Command.Result;
-import dev.rangefence.store.Write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
 
   private final int group;
   private final Engine.Opener engines;
+  private final Executor lookUps;
   private final Consumer<Boolean> onLeading;
   private final List<KeptRecords> kept = new ArrayList<>();
   private Tablets tablets = new Tablets();
@@ -32,7 +35,10 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   private @Nullable Engine engine;
   private @Nullable Edits openEdits;
 
-  public TabletMachine(int group, Engine.Opener engines, Consumer<Boolean> onLeading) {
+  /** {@code lookUps} runs the reads that applies need, up to 16 at a time. */
+  public TabletMachine(
+      int group, Engine.Opener engines, Executor lookUps, Consumer<Boolean> onLeading) {
+    this.lookUps = lookUps;
     this.group = group;
     this.engines = engines;
     this.onLeading = onLeading;
@@ -69,15 +75,23 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     kept.remove(records);
   }
 
-  /**
-   * Does ahead of time the reading that {@code command} will need, since it may soon be applied.
-   */
-  public void prepare(Command command) {
-    if (command instanceof Command.Changes changes) {
-      for (Write write : changes.writes()) {
-        write.changes().forEach(change -> edits().lookUpEarly(change.key()));
+  @Override
+  public CompletableFuture<?> prepare(Command command) {
+    return edits().lookUpEarly(keysOf(command));
+  }
+
+  /** The records whose heads {@code command} may need. */
+  private static List<Key> keysOf(Command command) {
+    return switch (command) {
+      case Command.Changes changes -> {
+        List<Key> keys = new ArrayList<>(changes.writes().size());
+        changes.writes().forEach(write -> write.changes().forEach(it -> keys.add(it.key())));
+        yield keys;
       }
-    }
+      case Command.Import page -> page.records().stream().map(RecordCopy::key).toList();
+      case Command.ForgetTombstones(List<Key> keys) -> keys;
+      default -> List.of();
+    };
   }
 
   @Override
@@ -113,6 +127,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     Edits edits = edits();
     for (Entry<Command> entry : entries) {
       results.add(Rules.apply(entry.command(), group, tablets, edits));
+      edits.forgetLookUps(() -> keysOf(entry.command()));
       tablets.noteApplied(entry.index());
       if (entry.command() instanceof Command.Changes changes) {
         changes.writes().forEach(write -> unrecorded.noteWrite(write.position(), entry.index()));
@@ -156,6 +171,9 @@ public final class TabletMachine implements StateMachine<Command, Result> {
 
   @Override
   public void onStepDown() {
+    if (openEdits != null) {
+      openEdits.forgetLookUps();
+    }
     onLeading.accept(false);
   }
 
@@ -171,7 +189,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   }
 
   private void load() throws IOException {
-    openEdits = new Edits(engine());
+    openEdits = new Edits(engine(), lookUps);
     try (Engine.View view = engine().view()) {
       tablets = Tablets.load(view);
       unrecorded = new Unrecorded(tablets.appliedIndex());

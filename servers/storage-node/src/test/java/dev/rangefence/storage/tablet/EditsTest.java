@@ -10,16 +10,23 @@ import dev.rangefence.core.Version;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.engine.MemoryEngine;
 import dev.rangefence.storage.tablet.Rows.Head;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class EditsTest {
   private static final int KEYS = 4;
 
   private final Engine engine = new MemoryEngine();
-  private final Edits edits = new Edits(engine);
+  private final Queue<Runnable> lookUps = new ArrayDeque<>();
+  private final Edits edits = new Edits(engine, lookUps::add);
   private final Map<Key, Head> expected = new HashMap<>();
 
   @Test
@@ -46,6 +53,66 @@ final class EditsTest {
         edits.commit();
         checkRows();
       }
+    }
+  }
+
+  /** A range that is deleted also empties the heads that are kept, so look-ups begin again. */
+  @Test
+  void aLookUpNeverOutlivesAChangeHoweverLateItFinishes() {
+    Random random = new Random(1);
+    for (int step = 1; step < 5000; step++) {
+      Key key = key(random.nextInt(KEYS));
+      switch (random.nextInt(5)) {
+        case 0 -> edits.lookUpEarly(List.of(key, key(random.nextInt(KEYS))));
+        case 1 -> Optional.ofNullable(lookUps.poll()).ifPresent(Runnable::run);
+        case 2 -> assertThat(edits.head(key)).isEqualTo(expected.get(key));
+        case 3 -> {
+          edits.deleteRecords(Interval.at(key.position()));
+          expected.remove(key);
+        }
+        default -> put(key, step);
+      }
+      edits.commit();
+    }
+  }
+
+  @Test
+  void aLookUpDoesNotOutliveAChangeThatIsNoLongerKeptInMemory() {
+    List<Key> keys = IntStream.range(0, KEYS).mapToObj(EditsTest::key).toList();
+    edits.lookUpEarly(keys);
+    IntStream.range(0, 20_000).forEach(number -> put(key(number), 1));
+    edits.commit();
+    finishLookUps();
+
+    keys.forEach(key -> assertThat(edits.head(key)).isEqualTo(expected.get(key)));
+  }
+
+  @Test
+  void headsThatAreNotInMemoryAreReadSideBySideAndOnlyOnce() {
+    List<Key> keys = IntStream.range(0, 1000).mapToObj(EditsTest::key).toList();
+    keys.forEach(key -> put(key, 1));
+    edits.commit();
+    Edits restarted = new Edits(engine, lookUps::add);
+
+    CompletableFuture<Void> ready = restarted.lookUpEarly(keys);
+    assertThat(lookUps).hasSize(16);
+    assertThat(ready).isNotDone();
+    finishLookUps();
+    assertThat(ready).isCompleted();
+
+    engine.write(List.of(new Engine.DeleteRange(new byte[0], new byte[] {-1})));
+    keys.forEach(key -> assertThat(restarted.head(key)).isEqualTo(expected.get(key)));
+  }
+
+  private void put(Key key, int sequence) {
+    Version version = Version.of(new Token(1), sequence);
+    edits.put(key, version, Bytes.EMPTY);
+    expected.put(key, new Head(version, 0));
+  }
+
+  private void finishLookUps() {
+    while (!lookUps.isEmpty()) {
+      lookUps.remove().run();
     }
   }
 

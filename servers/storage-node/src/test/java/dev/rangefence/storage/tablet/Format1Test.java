@@ -79,7 +79,7 @@ final class Format1Test {
   }
 
   private static TabletMachine open(Engine engine) throws IOException {
-    TabletMachine machine = new TabletMachine(1, _ -> engine, _ -> {});
+    TabletMachine machine = new TabletMachine(1, _ -> engine, Runnable::run, _ -> {});
     machine.open(Path.of("unused"));
     return machine;
   }

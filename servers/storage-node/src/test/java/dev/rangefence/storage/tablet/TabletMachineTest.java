@@ -64,8 +64,8 @@ final class TabletMachineTest {
 
   private final RocksEngines engines =
       new RocksEngines(8 << 20, new DiskSpace(() -> Long.MAX_VALUE, 0));
-  private final TabletMachine one = new TabletMachine(1, engines, _ -> {});
-  private final TabletMachine two = new TabletMachine(2, engines, _ -> {});
+  private final TabletMachine one = new TabletMachine(1, engines, Runnable::run, _ -> {});
+  private final TabletMachine two = new TabletMachine(2, engines, Runnable::run, _ -> {});
   @TempDir Path folder;
 
   @BeforeEach
