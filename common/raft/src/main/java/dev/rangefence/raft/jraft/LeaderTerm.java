@@ -132,7 +132,9 @@ final class LeaderTerm<C, R> {
     pendingBytes += submission.bytes;
     node.apply(new Task(data, submission, leadingTerm));
     // After that, so that the machine reads while the entry travels.
-    machine.prepare(command).whenComplete((_, _) -> submission.prepared.complete(null));
+    CompletableFuture.completedFuture(command)
+        .thenCompose(machine::prepare)
+        .whenComplete((_, _) -> submission.prepared.complete(null)); // The apply meets any fault.
     return submission.outcome;
   }
 
