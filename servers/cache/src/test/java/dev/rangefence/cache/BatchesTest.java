@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BatchesTest extends Story {
   private static final String X = "{t}/x";
@@ -147,26 +146,9 @@ final class BatchesTest extends Story {
   }
 
   @Test
-  void batchesThatOnlyCheckTheSameKeyCommitSideBySide() {
-    committed(client.put(SCHEMA, "exists"));
-    // The window of writes starts small, and a burst widens it.
-    IntStream.range(0, 60).forEach(i -> client.put("burst" + i, "v"));
-    settle();
-
-    assertTwentyCommitSideBySide();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the window of writes starts small",
-      withExceptions = AssertionError.class)
   void batchesThatOnlyCheckTheSameKeyCommitSideBySideOnAServerThatHasJustStarted() {
     committed(client.put(SCHEMA, "exists"));
 
-    assertTwentyCommitSideBySide();
-  }
-
-  private void assertTwentyCommitSideBySide() {
     long before = a.cache().count(Count.STORAGE_WRITES);
     a.stores().writes.shut();
 

@@ -57,9 +57,6 @@ class OverloadTrialTest {
 
   /** In the order of their arrival, each would wait for a quarter of a second. */
   @Test
-  @ExpectedToFail(
-      value = "a link that has offered a little more than the others waits behind them for seconds",
-      withExceptions = AssertionError.class)
   void hundredsOfEqualWritersThatKeepStorageBusyAreAllServed() {
     Simulate.silenceLogs();
     try (var cluster = new LoadedCluster(new LoadedCluster.Shape(2, 1, 20_000, false), 1)) {

@@ -55,6 +55,7 @@ final class Shard {
   private final Loop loop;
   private final LoopDelay delay;
   private final Store store;
+  private final Ownership ownership;
   private final Tenancy tenancy;
   private final Finder finder;
   private final Fronting fronting;
@@ -81,7 +82,7 @@ final class Shard {
       ListingMemory listingMemory,
       Map<Integer, WriteWindow> writeWindows,
       ReadWindows windows) {
-    Ownership ownership = shared.ownership();
+    ownership = shared.ownership();
     Entries entries = shared.entries();
     Counters counters = shared.counters();
     ReadLeases leases = shared.leases();
@@ -226,7 +227,11 @@ final class Shard {
   WriteWindow writeWindowAt(long position) {
     return writeWindows.computeIfAbsent(
         store.groupOf(position),
-        _ -> new WriteWindow(loop.clock().nanos(), loop.clock()::wallMillis));
+        _ ->
+            new WriteWindow(
+                loop.clock().nanos(),
+                loop.clock()::wallMillis,
+                () -> ownership.map().servers().size()));
   }
 
   void checkInvariants() {

@@ -266,7 +266,7 @@ public final class Shards {
             shard.writes().accept(storable, byLoader, client, nowNanos, counted);
           }
         };
-    long rankNanos = sender.rankNanos(bytes, nowNanos);
+    long rankNanos = writeGate.rankNanos(sender, bytes, nowNanos);
     Runnable accept =
         () -> {
           WriteWindow window = shard.writeWindowAt(position);

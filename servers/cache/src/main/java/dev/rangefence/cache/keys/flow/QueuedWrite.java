@@ -13,7 +13,8 @@ import java.util.function.Consumer;
  * On the shard's loop.
  */
 public final class QueuedWrite {
-  private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  /** A write is refused at its second review. */
+  private static final long REVIEW_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
    * A group that commits nothing is out, not overloaded, so its writes wait out an election. To
@@ -26,6 +27,7 @@ public final class QueuedWrite {
   private final Consumer<Refusal> refuse;
   private final WriteWindow.Turn turn;
   private final long endNanos;
+  private boolean reviewed;
   private Timer timer = Timer.NONE;
 
   private QueuedWrite(
@@ -67,14 +69,16 @@ public final class QueuedWrite {
   }
 
   private void waitOn() {
-    long waitNanos = Math.clamp(endNanos - loop.clock().nanos(), 0, MAX_WAIT_NANOS);
+    long waitNanos = Math.clamp(endNanos - loop.clock().nanos(), 0, REVIEW_NANOS);
     timer = loop.schedule(waitNanos, this::review);
   }
 
   private void review() {
     long nowNanos = loop.clock().nanos();
-    boolean silent = nowNanos - window.lastCommitNanos() >= MAX_WAIT_NANOS;
-    if (silent && endNanos - nowNanos > 0) {
+    boolean silent = nowNanos - window.lastCommitNanos() >= REVIEW_NANOS;
+    // A refused write comes back at the end of the line, so a short backlog is better waited out.
+    if ((silent || !reviewed) && endNanos - nowNanos > 0) {
+      reviewed = true;
       waitOn();
     } else if (window.withdraw(turn)) {
       refuse.accept(silent ? Refusal.UNAVAILABLE : Refusal.OVERLOADED);

@@ -41,34 +41,14 @@ public final class WriteGate {
 
   /** One link's part of the open writes. */
   public static final class Sender {
-    /** Offered bytes count for less by a factor of e after this time. */
-    private static final double MEMORY_NANOS = 4e9;
-
     private final List<Reservation> reservations = new ArrayList<>(0);
     private long bytes;
     private long smallBytes;
-    private double offeredBytes;
-    private long offeredNanos;
-
-    /**
-     * Counts a write, and returns its place in a {@link WriteWindow}'s queue: the more this link
-     * has lately offered, the further back. So a light writer passes a flood, the heaviest are
-     * refused first, and each link's writes keep their order. On the link's loop.
-     */
-    public long rankNanos(long writeBytes, long nowNanos) {
-      double age = Math.abs((nowNanos - offeredNanos) / MEMORY_NANOS);
-      offeredBytes = offeredBytes * StrictMath.exp(-age) + writeBytes;
-      offeredNanos = nowNanos;
-      return nowNanos + (long) (MEMORY_NANOS * StrictMath.log(offeredBytes));
-    }
-
-    /** How many times less a link has offered than another, if its rank is so far ahead. */
-    static double timesLighter(long leadNanos) {
-      return StrictMath.exp(leadNanos / MEMORY_NANOS);
-    }
+    private final Ranks.Offers offers = new Ranks.Offers();
   }
 
   private final Sender all = new Sender();
+  private final Ranks ranks = new Ranks();
   private final BooleanSupplier storageIsBehind;
 
   public WriteGate(BooleanSupplier storageIsBehind) {
@@ -77,6 +57,11 @@ public final class WriteGate {
 
   public static long bytesOf(Transaction transaction) {
     return (long) OVERHEAD_BYTES_PER_KEY * transaction.parts() + transaction.bytes();
+  }
+
+  /** Counts a write, and returns its place in a {@link WriteWindow}'s queue. */
+  public synchronized long rankNanos(Sender sender, long bytes, long nowNanos) {
+    return ranks.next(sender.offers, bytes, nowNanos);
   }
 
   /** Whether a write of about this size is worth taking from its link. */

@@ -26,15 +26,16 @@ class WriteGateTest {
   @Test
   void aLightWriterRanksAheadOfAFloodWhoseWritesKeepTheirOrder() {
     List<Long> ranks =
-        LongStream.range(0, 100).mapToObj(i -> heavy.rankNanos(BYTES, i * SECOND / 100)).toList();
+        LongStream.range(0, 100)
+            .mapToObj(i -> gate.rankNanos(heavy, BYTES, i * SECOND / 100))
+            .toList();
 
     assertThat(ranks).isSorted();
-    assertThat(new WriteGate.Sender().rankNanos(BYTES, SECOND)).isLessThan(ranks.get(1));
+    assertThat(gate.rankNanos(new WriteGate.Sender(), BYTES, SECOND)).isLessThan(ranks.get(1));
   }
 
   @Test
   void besideACrowdAWriterOfSmallValuesGetsAsManyBytesAsEachOfThem() {
-    long crowdsRank = new WriteGate.Sender().rankNanos(BYTES, 0);
     for (int i = 0; i < 300; i++) {
       assertThat(gate.tryEnter(new WriteGate.Sender(), BYTES)).isTrue();
     }
@@ -42,10 +43,32 @@ class WriteGateTest {
     WriteGate.Sender small = new WriteGate.Sender();
     for (int i = 0; i < 15; i++) {
       assertThat(gate.tryEnter(small, BYTES / 16)).isTrue();
-      assertThat(small.rankNanos(BYTES / 16, 0)).isLessThan(crowdsRank);
     }
     assertThat(gate.tryEnter(small, BYTES / 8)).isFalse();
-    assertThat(small.rankNanos(BYTES / 8, 0)).isGreaterThan(crowdsRank);
+  }
+
+  @Test
+  void aWriterGoesAheadOfACrowdUntilItHasOfferedHalfAsMuchAsEachAndThenInTheOrderOfArrival() {
+    for (int i = 0; i < 300; i++) {
+      assertThat(gate.rankNanos(new WriteGate.Sender(), BYTES, 0)).isZero();
+    }
+
+    WriteGate.Sender other = new WriteGate.Sender();
+    for (int i = 0; i < 7; i++) {
+      assertThat(gate.rankNanos(other, BYTES / 16, 0)).isNegative();
+    }
+    for (int i = 0; i < 4; i++) {
+      assertThat(gate.rankNanos(other, BYTES, i)).isEqualTo(i);
+    }
+  }
+
+  @Test
+  void aLinkThatHasBecomeLightDoesNotPassItsOwnWrites() {
+    WriteGate.Sender other = new WriteGate.Sender();
+    long first = gate.rankNanos(other, BYTES, 0);
+    gate.rankNanos(heavy, 100 * BYTES, 0);
+
+    assertThat(gate.rankNanos(other, BYTES, 1)).isGreaterThanOrEqualTo(first);
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Windows under a steady offer of writes, in front of storage with one queue and a fixed delay. */
 final class WriteWindowProbeTest {
   private static final int COST = 5000;
+  private static final int SERVERS = 20;
 
   private final SimWorld world = new SimWorld(1);
   private final Loop loop = world.process("cache-1", Role.CACHE).loop();
@@ -39,7 +40,7 @@ final class WriteWindowProbeTest {
   @Test
   void aFleetDoesNotTakeItsOwnQueueForSlowerStorage() {
     service = ofMillis(1);
-    for (int server = 0; server < 20; server++) {
+    for (int server = 0; server < SERVERS; server++) {
       startServer(ofMillis(5));
     }
 
@@ -57,7 +58,7 @@ final class WriteWindowProbeTest {
   }
 
   private void startServer(Duration gap) {
-    offer(new WriteWindow(world.nowNanos(), loop.clock()::wallMillis), gap);
+    offer(new WriteWindow(world.nowNanos(), loop.clock()::wallMillis, () -> SERVERS), gap);
   }
 
   private void offer(WriteWindow window, Duration gap) {

@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class WriteWindowTest {
   private static final long MILLISECOND = 1_000_000;
@@ -17,7 +19,9 @@ final class WriteWindowTest {
   private record Out(WriteWindow.Sent sent, long tookNanos) {}
 
   private long nowNanos;
-  private final WriteWindow window = new WriteWindow(0, () -> nowNanos / MILLISECOND);
+  private int servers = 1;
+  private final WriteWindow window =
+      new WriteWindow(0, () -> nowNanos / MILLISECOND, () -> servers);
   private final Queue<Out> out = new ArrayDeque<>();
   private final Loop loop = new SimWorld(1).process("cache-1", Role.CACHE).loop();
 
@@ -33,20 +37,30 @@ final class WriteWindowTest {
     return out.size();
   }
 
+  /** Storage holds 20 ms of writes, and the 41 of its budget. */
   @Test
   void aFloodKeepsStorageBusyAndItsQueueShort() {
-    assertThat(flood(ahead -> MILLISECOND * ahead / 4)).isBetween(200, 400);
-    assertThat(flood(ahead -> MILLISECOND * ahead)).isBetween(50, 100);
-    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isBetween(2000, 4000);
+    assertThat(flood(ahead -> MILLISECOND * ahead / 4)).isBetween(110, 130);
+    assertThat(flood(ahead -> MILLISECOND * ahead)).isBetween(55, 65);
+    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isBetween(800, 900);
   }
 
-  @Test
-  void aFloodSendsLittleUntilStorageHasAnswered() {
+  @ParameterizedTest
+  @CsvSource({"1, 41", "4, 11", "20, 3", "100, 1"})
+  void aFloodSendsOnlyItsServersShareOfTheBudgetUntilStorageHasAnswered(int fleet, int writes) {
+    servers = fleet;
     while (!window.isFull()) {
       out.add(new Out(window.send(COST, 0), 0));
     }
 
-    assertThat(out).hasSizeBetween(2, 8);
+    assertThat(out).hasSize(writes);
+  }
+
+  @Test
+  void theOnlyWriterOfALargeFleetGetsAllOfStorage() {
+    servers = 100;
+
+    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isGreaterThan(750);
   }
 
   /** After a first quick round, each takes 600 ms. Returns how many writes the last one held. */
@@ -73,10 +87,8 @@ final class WriteWindowTest {
   }
 
   @Test
-  void aSurplusClosesItFurtherOnlyWhileThatMayHelp() {
-    assertThat(slowRounds(3, COST, true)).isLessThan(5);
-    assertThat(slowRounds(3, COST, true)).as("nearly 2 s later").isLessThan(5);
-    assertThat(slowRounds(26, COST, true)).isGreaterThan(30);
+  void aSurplusDoesNotCloseItBelowItsShare() {
+    assertThat(slowRounds(6, COST, true)).isBetween(41, 50);
   }
 
   @Test
