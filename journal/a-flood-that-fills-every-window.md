@@ -1,6 +1,6 @@
 # A flood that fills every window at once
 
-Status: current. Evidence: `bin/simulate overloads`, `WriteWindowTest`, `StallTest`, and the rig of [real processes](what-a-backup-read-costs.md).
+Status: the window's curve and first size have been [replaced](a-budget-for-writes.md). Evidence: `bin/simulate overloads`, `WriteWindowTest`, `StallTest`, and the rig of [real processes](what-a-backup-read-costs.md).
 
 ## The problem
 

@@ -1,0 +1,71 @@
+# A budget for writes
+
+Status: current. It replaces the window's curve in [A flood that fills every window at once](a-flood-that-fills-every-window.md).
+Evidence: `WriteWindowTest`, `WriteGateTest`, `OverloadTrialTest` and `bin/simulate overloads --trial WRITE_FLOOD`.
+
+## The problem
+
+Each cache server guessed storage's queue from the time of its own commits, and had a floor of its own. That failed at both ends.
+
+- **A few servers, and storage that has just started.** Its commits take 100 to 300 ms however few they are, so each window closed to one write. With 320 clients on real processes, 1,098 of 12,000 first writes failed.
+- **Many servers.** Their floors added up. With 100 simulated servers a flood left 12% of the goodput, and 9,607 unknown outcomes.
+
+A third cause was [the order of the queue](bugs/equal-writers-starve-each-other.md).
+
+## The design
+
+A group has a budget of 1 MiB, and a write counts for its bytes and 24 KiB more. A server's window is its equal share of that, plus whatever the group commits for it in 20 ms, or in 1.5 times the base delay.
+This is the rule of FAST TCP. With a share *s*, an allowed time *h* and commits that take *t*, a full window settles at *s* / (1 − *h*/*t*).
+So all servers get the same size, and storage holds *h* of work and one budget, whatever the size of the fleet. A lone writer among a hundred servers still gets all of storage, since its window grows for as long as *t* is under *h*.
+
+The curve's five constants are gone, and so are the first size, the least size and the room for "a few writes".
+
+## Why the leader does not send the budget
+
+That was the plan. We worked it through on paper, and did not build it.
+
+| What a leader could say | Why it is not needed, or not enough |
+|---|---|
+| How many senders it has | Every cache server has that in its range map. Active senders are the wrong count: after a quiet spell each would believe that it is alone, and a flood begins at all of them at once |
+| How long writes wait in `Committer` | A leader that is short of CPU has its queue in the sockets, and a slow network has it in the links. `Committer` sees neither |
+| Its quickest commit, in place of the base delay | A distant server needs its own round trip too, and only it can time that |
+| Anything | PostgreSQL says nothing, nor does a node of 0.4, so the servers' own rule would have stayed beside it |
+
+So nothing changed on the wire. The price is that the base delay is still the server's estimate, and the probe on the wall clock stays. `SendWindow` and `WriteGate` stay too, for [their old reasons](turns-for-writers.md#a-window-that-follows-the-delay).
+
+## Each step
+
+Simulated, with seed 1. Storage takes about 1,200 writes a second. The first three columns are the writes that failed while 320 clients kept so many of 20 KB open. The last is a light writer's p99 beside a flood of small writes.
+
+| | 2 servers, 300 open | 2 servers, 600 open | 100 servers, 600 open | 9 servers: p99, ms |
+|---|---|---|---|---|
+| Before | 0.17% | 0.35% | 0.64% | 169 |
+| Equal writers go in the order of arrival | 0 | 0.06% | Not run | 323 |
+| And the budget, with 47 ms allowed | Not run | 0.25% | 0.59% | 158 |
+| With 15 ms | Not run | 0.18% | 1.15% | 107 |
+| With 15 ms, and a budget of 768 KiB | Not run | 0.01% | 1.04% | 82 |
+| With 15 ms, and a wait of 1 s before a refusal | Not run | 0 | 0.31% | Not run |
+| The same with 2 s | Not run | 0 | 0.17% | 131 |
+
+We kept 20 ms and 1 s. With 47 ms, the light writer's p99 beside a flood of 20 KB was 341 and 368 ms, against 230 before and 225 with 20 ms. Each of those is nearly the slowest of a few dozen writes.
+With 100 servers and 15 ms, the flood's goodput was 106% and no outcome was unknown. The light writer lost nothing, with a p99 of 367 ms: one write from each server is already that much queue at these prices.
+
+On real processes, storage had two cores and had just started, and 320 clients kept 600 writes of 20 KB open. These are single runs on a busy machine.
+
+| | Failed, of 12,000 | Writes a second | In each of the first three seconds |
+|---|---|---|---|
+| Before | 1,098 | 520 | 228; 199; 60 |
+| In the order of arrival | 258 | 654 | 153; 195; 108 |
+| And the budget, with 47 ms and a wait of 500 ms | 0 | 833 | 388; 481; 945 |
+
+REAL
+
+## Wrong guesses
+
+- **That the budget alone would serve a large fleet.** At 100 servers a window holds one write and a commit takes 400 ms, so the third write in a line was refused, and came back at the line's end. The longer wait cured that, and not the window.
+- **That a decaying count of committed bytes would do as the window.** It forgets within a few round trips, so each burst would begin again at one write. The window changes only on an answer instead.
+
+## Tests that changed
+
+`WriteWindowTest` asked for 50 ms of queue at any speed of storage, and that a surplus close the window to under five writes. Those were the old rule's own figures, and the second was the bug. It now asks for 20 ms and the budget, within narrower bounds.
+`FanOutTest.theQueueAfterAStallMostlyDrainsAtOnceAndNeverLasts` failed at seed 4 on one draft. FANOUT
