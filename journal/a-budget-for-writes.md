@@ -58,7 +58,18 @@ On real processes, storage had two cores and had just started, and 320 clients k
 | In the order of arrival | 258 | 654 | 153; 195; 108 |
 | And the budget, with 47 ms and a wait of 500 ms | 0 | 833 | 388; 481; 945 |
 
-REAL
+On an idle machine, 64 clients flooded four cache servers, beside a writer of 100 small values a second. Old and new ran in turns, for 4 s each time. The new build also had [the changes to storage](a-node-that-uses-its-machine.md). No write failed.
+
+| | Before | After |
+|---|---|---|
+| The light writer alone: p99, ms | 6.8; 6.7; 6.0 | 7.7; 6.1; 8.9 |
+| Beside writes of 20 KB: its p50 | 60; 49; 59 | 32; 32; 33 |
+| Its p99 | 141; 142; 270 | 57; 199; 206 |
+| The flood's writes a second | 9,261; 14,480; 9,236 | 9,954; 10,714; 9,403 |
+| Beside writes of 200 B: its p99 | 133; 135; 109 | 47; 156; 38 |
+| The flood's writes a second | 121,957; 116,927; 132,909 | 123,144; 117,065; 130,850 |
+
+**The target of three times its own p99 is missed,** at 4 to 33 times. The 20 ms alone are about three times. To meet it, a light write would have to pass the others inside storage too. We did not time PostgreSQL.
 
 ## Wrong guesses
 
@@ -68,4 +79,4 @@ REAL
 ## Tests that changed
 
 `WriteWindowTest` asked for 50 ms of queue at any speed of storage, and that a surplus close the window to under five writes. Those were the old rule's own figures, and the second was the bug. It now asks for 20 ms and the budget, within narrower bounds.
-`FanOutTest.theQueueAfterAStallMostlyDrainsAtOnceAndNeverLasts` failed at seed 4 on one draft. FANOUT
+`FanOutTest.theQueueAfterAStallMostlyDrainsAtOnceAndNeverLasts` failed at seed 4 on one draft. It passes on the final one, whose events are drawn differently. We have not compared how often a seed fails with the old rule and the new.

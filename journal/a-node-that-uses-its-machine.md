@@ -1,0 +1,58 @@
+# A node that uses its machine
+
+Status: current. Evidence: `LanesTest`, `PrepareTest`, `EditsTest`, `DownloadTest`, and floods of three real storage nodes.
+
+## The problem
+
+The target asks 13,000 to 20,000 replicated writes of 20 KB a second of each storage node. A study of 0.4.1 on a busy machine found these limits:
+
+| Limit | Evidence |
+|---|---|
+| All of a node's replicas shared one thread for flushes | Flooded engines fell to 10,000 writes a second, and held 35,000 to 57,000 with three threads |
+| One loop carried all of a node's replication | It spent 58 to 73 µs on each write |
+| Versions were looked up on the group's loop, one after another | After a reboot with 20 million keys, a sound disk was called stalled seven times |
+| A refill copied one file at a time | 170 MB/s, where the target writes 260 |
+| Tombstones were forgotten as fast as the group could commit | Two million took four cores |
+
+## Lanes
+
+| Option | Verdict |
+|---|---|
+| A connection for each group under the old protocol's name | Needs no fallback. But the receiver cannot know the group before it has chosen a loop, so each append would change threads twice more |
+| A protocol name for each group | A peer that lacks the group would look like one of 0.4, and cost two handshakes for each question |
+| The group's own machine loop | That may wait for the disk, and heartbeats must not |
+| **Eight names, picked by the group's name** | Chosen. In a large cluster, two of a node's three groups share one about a third of the time |
+
+A node of 0.4 says that it does not serve the name, and is then dialled under the old one. A node that is still starting says the same, so a link under the old name is closed if its peer turns out to be of 0.5.
+
+## Look-ups
+
+To warm the block cache and read again on the loop would have been simplest, but it pays for each look-up twice. So the result is handed over, and whatever changes a record first removes its look-up.
+The loop tries memory first, and hands over the rest of an entry at the first miss. Waiting for one entry's reads counts towards the 3 s after which a disk is stalled, so a read that hangs still deposes a leader as soon as before.
+The threads are not those of cache misses, behind whose queue commits would wait.
+
+## What it gained
+
+Three nodes with TLS shared an idle machine of 32 cores, with 384 writes of 20 KB open on 75,000 keys. Each node stores every write. Old and new ran in turns, three times each. The new build had all of these changes, so **no figure here is of one change alone**.
+
+| | Before | After |
+|---|---|---|
+| Files in memory: writes a second in the first 8 s | 7,170; 16,632; 18,619 | 20,780; 23,297; 22,623 |
+| In the next 10 s, with compactions | 10,522; 20,605; 22,358 | 18,910; 22,109; 24,724 |
+| Cores of one node then | 3.5; 5.5; 5.7 | 7.8; 7.4; 8.0 |
+| CPU for a write, on all three nodes, µs | 1,005; 809; 772 | 1,243; 1,016; 979 |
+| One disk for all three: the first 8 s | 11,062; 11,782; 10,841 | 11,208; 10,705; 10,598 |
+| The next 10 s | 7,498; 6,330; 4,273 | 8,936; 4,536; 7,702 |
+| CPU for a write then, µs | 884; 766; 721 | 864; 745; 837 |
+
+**The gain is small, and we had expected twice the rate.** On this quick machine the old loop took 38 µs a write and the old flush thread 37, so both were about 85% busy at 22,000, and had not yet become the limit.
+The steady rate rose by a tenth at most, which is inside the old range. Only the first seconds are clearly quicker, and a write costs a quarter more CPU at the highest rate, most of it in flushes, compactions and checksums that now run side by side.
+No thread is full now. We take the limit to be the 2 MiB that a group lets into its pipeline, which at these commit times holds about that rate. We have not tried a larger one.
+
+On the disk, both builds wrote 1.6 to 1.7 GB/s in the first 8 s, which is what `dd` gets for 1.5 GB. Both then fell to between 0.6 and 1.4 GB/s, and we did not time `dd` for that long. A write puts about 51 KB on each node's disk.
+
+A profile of a flooded node is flat: the largest leaf, the copy into RocksDB's memtable, has 2%.
+
+## Not measured
+
+We did not time the refill, the restart with a cold page cache, or the forgetting of tombstones after these changes, nor compare a write's CPU with etcd's.
