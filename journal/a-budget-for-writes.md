@@ -58,7 +58,9 @@ On real processes, storage had two cores and had just started, and 320 clients k
 | In the order of arrival | 258 | 654 | 153; 195; 108 |
 | And the budget, with 47 ms and a wait of 500 ms | 0 | 833 | 388; 481; 945 |
 
-On an idle machine, 64 clients flooded four cache servers, beside a writer of 100 small values a second. Old and new ran in turns, for 4 s each time. The new build also had [the changes to storage](a-node-that-uses-its-machine.md). No write failed.
+On an idle machine, with the old and the final build in turns, 1,812, 44 and 99 of those writes failed before, and 11, 9 and 0 after. The target is under 60.
+
+On an idle machine too, 64 clients flooded four cache servers, beside a writer of 100 small values a second. Old and new ran in turns, for 4 s each time. The new build also had [the changes to storage](a-node-that-uses-its-machine.md). No write failed.
 
 | | Before | After |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A node that uses its machine
 
-Status: current. Evidence: `LanesTest`, `PrepareTest`, `EditsTest`, `DownloadTest`, and floods of three real storage nodes.
+Status: current. Evidence: `LanesTest`, `PrepareTest`, `EditsTest`, and floods of three real storage nodes.
 
 ## The problem
 
@@ -53,6 +53,30 @@ On the disk, both builds wrote 1.6 to 1.7 GB/s in the first 8 s, which is what `
 
 A profile of a flooded node is flat: the largest leaf, the copy into RocksDB's memtable, has 2%.
 
-## Not measured
+## Restarts, refills and tombstones
 
-We did not time the refill, the restart with a cold page cache, or the forgetting of tombstones after these changes, nor compare a write's CPU with etcd's.
+These ran side by side on separate cores of an idle machine, old and new in turns, again with all the changes together.
+
+| | Before | After |
+|---|---|---|
+| A node with 12 million keys has missed 15 s of writes: level after, s | 9.2; 7.2; 8.3 | 6.6; 7.3; 6.7 |
+| The same with a cold page cache | 12.5; 10.7; 11.1 | 7.8; 7.1; 7.5 |
+| Times that it called its disk stalled | 1; 0; 1 | 0; 0; 0 |
+| A million tombstones are forgotten: CPU of the groups' loops and look-ups in the first 12 s, s | 24; 23; 24 | 12; 12; 13 |
+| Other writes' p99 then, ms | 38; 30; 34 | 24; 18; 19 |
+| A wiped node is refilled under 70% of the highest rate, with files in memory, s | 36.8; 15.0; 16.8 | **28.6; 31.5; 28.3** |
+
+The forgetting is only spread out: in the next round it still took about 12 s of CPU, where the old build had finished.
+
+**Four files at a time made the refill no quicker, and mostly twice as slow, so it is out** (c126b6c9). Both builds outran the writes. We did not find the cause, nor time the tree without that commit, so lanes may be to blame instead.
+Our guess is that the copy kept its eight chunks in flight over all files, so each file had only two, and that `DiskShare` makes all of them wait for the slowest.
+
+## What an independent test found
+
+Two checked soaks with kills, pauses, wipes, moves and a block cache of 1 MB gave no wrong or lost answer, in 20 minutes.
+In the first, a key was out for 161 s on a starved machine. A majority was down for about 55 s of that, and **the rest is unexplained**.
+By reading, it found that a `prepare` that throws would leave the apply waiting for ever. That is fixed, and has no test.
+
+## Not run
+
+A rolling upgrade from 0.4.1 on real processes, a full disk with several flushes at once, and a comparison of a write's CPU with etcd's.
