@@ -19,7 +19,7 @@ import java.util.function.ToLongFunction;
 
 /** Reads a view no faster than leaves each storage group free for its users. */
 final class PacedSource implements PartCopier.Source {
-  static final int READS_PER_GROUP = 2;
+  static final int READS_PER_GROUP = 6;
 
   /** Finding a key costs storage about as much as reading this many bytes of a value. */
   private static final int KEY_COST_BYTES = 256;

@@ -40,6 +40,8 @@ final class PartCopier {
   private @Nullable LayerWriter writer;
   private long keys;
   private long bytes;
+  private long shownKeys;
+  private long fetchedBytes;
   private boolean compressed;
 
   PartCopier(Source source, BackupFolder folder, int number, int part, Progress progress) {
@@ -145,7 +147,9 @@ final class PartCopier {
         compressed |= Compression.isFlagged(header);
         count((long) key.length() + length, length);
       }
+      showProgress();
     }
+    showProgress();
     for (Key key : deleted.subList(passed, deleted.size())) {
       write(key, Stored.ABSENT);
     }
@@ -156,7 +160,13 @@ final class PartCopier {
   private void count(long keyAndValueBytes, int fetchedBytes) {
     keys++;
     bytes += keyAndValueBytes;
-    progress.add(fetchedBytes);
+    this.fetchedBytes += fetchedBytes;
+  }
+
+  private void showProgress() {
+    progress.add(keys - shownKeys, fetchedBytes);
+    shownKeys = keys;
+    fetchedBytes = 0;
   }
 
   private void write(Key key, Stored stored) throws IOException {

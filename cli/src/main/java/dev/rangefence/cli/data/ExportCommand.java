@@ -1,11 +1,9 @@
 package dev.rangefence.cli.data;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.ClosedCluster;
 import dev.rangefence.cli.common.FileFailures;
 import dev.rangefence.cli.common.LostTablets;
 import dev.rangefence.cli.common.TargetedCommand;
-import dev.rangefence.client.Page;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.ClusterStatus;
@@ -45,6 +43,14 @@ import picocli.CommandLine.Parameters;
 public final class ExportCommand extends TargetedCommand {
   private static final int MAX_LINKS = 40;
   private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /**
+   * A thread holds three batches at most, and the largest value's takes 64 MiB as text and bytes.
+   */
+  private static final long HEAP_PER_THREAD_BYTES = 320 << 20;
+
+  private static final int THREADS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_THREAD_BYTES, 1, 16);
 
   @Parameters(
       paramLabel = "FILE",
@@ -173,26 +179,26 @@ public final class ExportCommand extends TargetedCommand {
 
   /** An export that lacks positions gets no mark at its end, like one that was cut short. */
   private void write(ClusterView view, OutputStream sink) throws IOException {
-    ObjectMapper json = new ObjectMapper();
     OutputStream out = new BufferedOutputStream(sink, 1 << 16);
     Progress progress = new Progress("exported", 0);
     boolean whole = view.missing().isEmpty();
     String cluster = target.access().clusterId().orElseThrow();
-    try {
-      ViewScan scan = new ViewScan(view);
-      Page.Item item = scan.next();
-      if (item == null && whole) {
-        out.write(json.writeValueAsBytes(Line.NO_KEYS));
-        out.write('\n');
+    try (ViewScan<ExportLines> scan =
+        new ViewScan<>(
+            cursor -> view.keys(cursor).join(),
+            keys -> view.values(keys).join(),
+            items -> new ExportLines(items, cluster),
+            THREADS)) {
+      ExportLines lines = scan.next();
+      if (lines == null && whole) {
+        ExportLines.write(Line.NO_KEYS, out);
       }
-      while (item != null) {
-        Page.Item next = scan.next();
-        written++;
-        Line line = Line.of(item.key(), item.value(), item.version());
-        out.write(json.writeValueAsBytes(line.exported(cluster, written, next == null && whole)));
-        out.write('\n');
-        progress.add(item.value().length());
-        item = next;
+      while (lines != null) {
+        ExportLines next = scan.next();
+        lines.writeTo(out, written, next == null && whole);
+        written += lines.count;
+        progress.add(lines.count, lines.valueBytes);
+        lines = next;
       }
     } finally {
       view.close().join();

@@ -139,7 +139,12 @@ record Line(
         "expected exactly one of \"" + field + "\" and \"" + field + "_base64\"");
   }
 
+  /** The lenient decoder is far quicker, and leaves a sign wherever the strict one would fail. */
   private static @Nullable String textOf(Bytes bytes) {
+    String text = bytes.toUtf8();
+    if (text.indexOf('\uFFFD') < 0) {
+      return text;
+    }
     try {
       return UTF_8.newDecoder().decode(bytes.asBuffer()).toString();
     } catch (CharacterCodingException binary) {

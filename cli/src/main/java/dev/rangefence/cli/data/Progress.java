@@ -40,9 +40,14 @@ public final class Progress {
     skippedKeys += count;
   }
 
-  public synchronized void add(int valueBytes) {
+  public void add(int valueBytes) {
+    add(1, valueBytes);
+  }
+
+  /** For many keys at once, since threads would queue here for each. */
+  public synchronized void add(long count, long valueBytes) {
     firstNanos = keys == skippedKeys ? System.nanoTime() : firstNanos;
-    keys++;
+    keys += count;
     bytes += valueBytes;
     if (System.nanoTime() - reportedNanos >= REPORT_NANOS) {
       report();

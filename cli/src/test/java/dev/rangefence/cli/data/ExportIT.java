@@ -98,7 +98,10 @@ class ExportIT {
   private record Held(int exit, List<String> lines) {}
 
   private static Held exportAround(LocalCluster cluster, Runnable change) throws Exception {
-    Process export = Cli.on(cluster).builder("export").start();
+    ProcessBuilder command = Cli.on(cluster).builder("export");
+    // With more heap it would have read all the keys before it is held.
+    command.environment().merge("RANGEFENCE_JAVA_OPTS", " -Xmx700m", String::concat);
+    Process export = command.start();
     List<String> lines = new ArrayList<>();
     try (BufferedReader out = export.inputReader(UTF_8)) {
       lines.add(out.readLine());

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,6 +106,43 @@ final class BackupStoriesTest {
   }
 
   @Test
+  void valuesComeRightWhetherOrNotTheKeysAreNeighbours() {
+    ask(new BackupMessage.Close());
+    List<Key> keys = IntStream.range(10, 20).mapToObj(i -> Key.of("{door}" + i)).toList();
+    keys.forEach(key -> storage.write(key, Version.of(token, 2), key.bytes()));
+    storage.write(keys.get(5), Version.of(token, 3), null);
+    ask(new BackupMessage.Open());
+    ask(new Confirm());
+    storage.write(keys.get(1), Version.of(token, 4), SHUT);
+
+    for (String wanted : List.of("01234", "0123456789", "0246", "56", "9", "310", "")) {
+      List<Key> some = wanted.chars().mapToObj(digit -> keys.get(digit - '0')).toList();
+      List<Stored> expected =
+          some.stream()
+              .map(key ->
+                  key.equals(keys.get(5))
+                      ? Stored.ABSENT
+                      : new Stored(Version.of(token, 2), key.bytes()))
+              .toList();
+      assertThat(ask(new ReadValues(some))).isEqualTo(new Values(expected));
+    }
+  }
+
+  @Test
+  void aViewThatIsClosedStillAnswersTheReadsThatWereWaiting() {
+    ask(new Confirm());
+    storage.diskReads = new CompletableFuture<>();
+    List<CompletableFuture<BackupMessage>> reads =
+        IntStream.range(0, 10).mapToObj(_ -> send(new ReadValues(List.of(KEY)))).toList();
+    ask(new BackupMessage.Close());
+
+    storage.diskReads.complete(null);
+
+    assertThat(reads.stream().map(world::await))
+        .containsOnly(new Values(List.of(new Stored(Version.of(token, 1), OPEN))));
+  }
+
+  @Test
   void aViewThatNobodyUsesIsClosed() {
     world.runFor(BackupMessage.VIEW_PATIENCE.plusSeconds(1));
     assertThat(ask(new ReadValues(List.of(KEY)))).isInstanceOf(Failed.class);
@@ -140,9 +178,12 @@ final class BackupStoriesTest {
   }
 
   private BackupMessage ask(BackupMessage.Step step) {
+    return world.await(send(step));
+  }
+
+  private CompletableFuture<BackupMessage> send(BackupMessage.Step step) {
     BackupMessage request = new BackupMessage.ToGroup(group, 1, step);
-    return world.await(
-        backup.call(
-            () -> caller.call(SimWorld.addressOf(leader), request, Duration.ofSeconds(10))));
+    return backup.call(
+        () -> caller.call(SimWorld.addressOf(leader), request, Duration.ofSeconds(10)));
   }
 }

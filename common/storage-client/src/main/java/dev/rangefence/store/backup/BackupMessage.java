@@ -32,8 +32,8 @@ public sealed interface BackupMessage {
   /** A view that nobody has asked about for this long is closed. */
   Duration VIEW_PATIENCE = Duration.ofMinutes(1);
 
-  /** The reads of one view that may be open at a time: two for each of 16 processes. */
-  int MAX_OPEN_READS = 32;
+  /** The reads of one view that may be open at a time: six for each of 16 processes. */
+  int MAX_OPEN_READS = 96;
 
   /** Has {@code views} answer a caller with the rights to read every key and to administer. */
   static CompletableFuture<BackupMessage> ifAllowed(

@@ -11,18 +11,17 @@ import dev.rangefence.storage.tablet.KeptRecords;
 import dev.rangefence.storage.tablet.Records;
 import dev.rangefence.storage.tablet.TabletMachine;
 import dev.rangefence.store.Cursor;
-import dev.rangefence.store.Page;
-import dev.rangefence.store.Stored;
 import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.backup.BackupMessage.Done;
 import dev.rangefence.store.backup.BackupMessage.Failed;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.TabletRoute;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -34,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupViews {
   private static final int MAX_VIEWS = 4;
+
+  /** For all views together. */
+  private static final int MAX_RUNNING_READS = 4;
+
   private static final Failed NOT_LEADER = unavailable("a storage group has changed leaders");
   private static final Failed GONE = unavailable("a storage node has lost its view");
 
@@ -53,10 +56,8 @@ final class BackupViews {
     final KeptRecords records = machine.keepRecords();
     Timer expiry = Timer.NONE;
 
-    /** Reads take turns, so that a backup keeps at most one reader of a group busy. */
-    CompletableFuture<?> lastRead = completedFuture(null);
-
     int openReads;
+    boolean closed;
 
     View(LeaderTerm term) {
       this.term = term;
@@ -71,6 +72,11 @@ final class BackupViews {
   private final TabletMachine machine;
   private final Executor readers;
   private final Map<Long, View> views = new HashMap<>();
+
+  /** Reads take turns, so that backups leave most of the node's readers to its users. */
+  private final Queue<Runnable> waitingReads = new ArrayDeque<>();
+
+  private int runningReads;
   private @Nullable Pause pause;
 
   BackupViews(Loop loop, TabletMachine machine, Executor readers) {
@@ -92,7 +98,7 @@ final class BackupViews {
       case BackupMessage.ReadKeys(Cursor cursor) ->
           use(id, view -> read(view, records -> keys(records, cursor)));
       case BackupMessage.ReadValues(List<Key> keys) ->
-          use(id, view -> read(view, records -> values(records, keys)));
+          use(id, view -> read(view, records -> new BackupMessage.Values(records.readFirst(keys))));
     };
   }
 
@@ -162,8 +168,15 @@ final class BackupViews {
     View view = views.remove(id);
     if (view != null) {
       view.expiry.cancel();
-      // Closing waits for a read under way, which the loop must not.
-      view.lastRead.whenCompleteAsync((_, _) -> machine.release(view.records), loop);
+      view.closed = true;
+      releaseIfIdle(view);
+    }
+  }
+
+  /** Closing waits for a read under way, which the loop must not. */
+  private void releaseIfIdle(View view) {
+    if (view.closed && view.openReads == 0) {
+      machine.release(view.records);
     }
   }
 
@@ -172,10 +185,25 @@ final class BackupViews {
       return completedFuture(unavailable("a backup has too many reads open"));
     }
     view.openReads++;
-    CompletableFuture<BackupMessage> reply =
-        view.lastRead.handleAsync((_, _) -> readNow(view, job), readers);
-    view.lastRead = reply;
-    return reply.whenCompleteAsync((_, _) -> view.openReads--, loop);
+    CompletableFuture<Void> turn = new CompletableFuture<>();
+    CompletableFuture<BackupMessage> reply = turn.thenApplyAsync(_ -> readNow(view, job), readers);
+    waitingReads.add(() -> turn.complete(null));
+    startReads();
+    return reply.whenCompleteAsync(
+        (_, _) -> {
+          view.openReads--;
+          runningReads--;
+          releaseIfIdle(view);
+          startReads();
+        },
+        loop);
+  }
+
+  private void startReads() {
+    while (runningReads < MAX_RUNNING_READS && !waitingReads.isEmpty()) {
+      runningReads++;
+      waitingReads.remove().run();
+    }
   }
 
   private static BackupMessage readNow(View view, Function<Records, BackupMessage> job) {
@@ -189,15 +217,6 @@ final class BackupViews {
 
   private static BackupMessage keys(Records records, Cursor cursor) {
     return new BackupMessage.Keys(records.page(cursor, cursor.interval().last(), false));
-  }
-
-  private static BackupMessage values(Records records, List<Key> keys) {
-    List<Stored> found = new ArrayList<>();
-    long enough = records.valueBytesRead() + Page.TARGET_BYTES;
-    while (found.size() < keys.size() && records.valueBytesRead() < enough) {
-      found.add(records.read(keys.get(found.size())));
-    }
-    return new BackupMessage.Values(found);
   }
 
   private List<TabletState> ownedTablets() {

@@ -47,6 +47,50 @@ public final class Records implements AutoCloseable {
         : new Stored(head.version(), value(key, head));
   }
 
+  /**
+   * The values of the first few {@code keys}, up to a page's bytes. While the keys are neighbours,
+   * two scans take the place of two look-ups for each.
+   */
+  public List<Stored> readFirst(List<Key> keys) {
+    long enough = valueBytesRead + Page.TARGET_BYTES;
+    List<Stored> found = new ArrayList<>();
+    List<Head> heads = keys.isEmpty() ? List.of() : headsOfNeighbours(keys);
+    if (!heads.isEmpty()) {
+      view.scan(
+          Rows.row(Rows.VALUE, keys.getFirst()),
+          Rows.end(Rows.VALUE, Interval.ALL),
+          (row, value) -> {
+            Head head = heads.get(found.size());
+            boolean own = Rows.isOf(row, keys.get(found.size()));
+            found.add(new Stored(head.version(), counted(head.valueOf(own ? value : null))));
+            return found.size() < heads.size();
+          });
+    }
+    while (found.size() < keys.size() && valueBytesRead < enough) {
+      found.add(read(keys.get(found.size())));
+    }
+    return found;
+  }
+
+  /** Stops at a tombstone too, since any number of them may follow. */
+  private List<Head> headsOfNeighbours(List<Key> keys) {
+    List<Head> heads = new ArrayList<>();
+    long[] bytes = {0};
+    view.scan(
+        Rows.row(Rows.HEAD, keys.getFirst()),
+        Rows.end(Rows.HEAD, Interval.ALL),
+        (row, encoded) -> {
+          Head head = Head.decode(encoded);
+          if (head.isTombstone() || !Rows.isOf(row, keys.get(heads.size()))) {
+            return false;
+          }
+          heads.add(head);
+          bytes[0] += head.bytes(keys.get(heads.size() - 1));
+          return heads.size() < keys.size() && bytes[0] < Page.TARGET_BYTES;
+        });
+    return heads;
+  }
+
   /** Takes the guard as it was when these records were. */
   public Stamp stamp(Key key, Token guard) {
     Head head = head(key);
@@ -235,10 +279,10 @@ public final class Records implements AutoCloseable {
   }
 
   private @Nullable Bytes value(Key key, Head head) {
-    if (head.isTombstone()) {
-      return null;
-    }
-    Bytes value = head.valueOf(view.get(Rows.row(Rows.VALUE, key)));
+    return head.isTombstone() ? null : counted(head.valueOf(view.get(Rows.row(Rows.VALUE, key))));
+  }
+
+  private Bytes counted(Bytes value) {
     valueBytesRead += value.length();
     return value;
   }

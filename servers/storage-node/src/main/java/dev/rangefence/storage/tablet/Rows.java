@@ -91,6 +91,10 @@ final class Rows {
     return Key.wrap(Arrays.copyOfRange(row, PREFIX_BYTES, row.length));
   }
 
+  static boolean isOf(byte[] row, Key key) {
+    return Arrays.equals(row, PREFIX_BYTES, row.length, Raw.array(key), 0, key.length());
+  }
+
   /** The lowest row that {@code cursor} has yet to pass. */
   static byte[] start(byte kind, Cursor cursor) {
     if (cursor.after() == null) {

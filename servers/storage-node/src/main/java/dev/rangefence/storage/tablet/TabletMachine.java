@@ -66,7 +66,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
 
   /** Like {@link #records}, for a caller that needs them long. It must {@link #release} them. */
   public KeptRecords keepRecords() {
-    kept.add(new KeptRecords(records()));
+    kept.add(new KeptRecords(engine().view()));
     return kept.getLast();
   }
 
