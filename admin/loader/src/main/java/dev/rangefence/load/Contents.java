@@ -30,7 +30,7 @@ public final class Contents {
   }
 
   /** Feeds one entry to {@code digest}, so that no other entries give the same bytes. */
-  public static void update(MessageDigest digest, Key key, Bytes value) {
+  private static void update(MessageDigest digest, Key key, Bytes value) {
     digest.update(ByteBuffer.allocate(8).putInt(key.length()).putInt(value.length()).array());
     digest.update(key.bytes().asBuffer());
     digest.update(Raw.array(Compression.expand(value)));

@@ -9,7 +9,6 @@ import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a part's keys in order, each from the newest layer that has it. Check its files first. */
 final class PartReader implements Closeable {
+  private static final int BUFFER_BYTES = 16 << 10;
+
   /** A key, and where its value lies. */
   record Entry(Key key, Version version, int layer, long offset, int header) {
     /** What the value takes in its file. */
@@ -35,7 +36,8 @@ final class PartReader implements Closeable {
   private final BackupFolder folder;
   private final List<Layer> layers;
   private final List<DataInputStream> keys = new ArrayList<>();
-  private final List<RandomAccessFile> values = new ArrayList<>();
+  private final List<DataInputStream> values = new ArrayList<>();
+  private final long[] valuesPassed;
 
   /** The next entry of each layer. */
   private final Queue<Entry> heads =
@@ -44,10 +46,9 @@ final class PartReader implements Closeable {
   PartReader(BackupFolder folder, List<Layer> layers) throws IOException {
     this.folder = folder;
     this.layers = layers;
+    this.valuesPassed = new long[layers.size()];
     for (Layer layer : layers) {
-      keys.add(
-          new DataInputStream(
-              new BufferedInputStream(Files.newInputStream(folder.resolve(layer.keys().file())))));
+      keys.add(open(layer.keys()));
       advance(keys.size() - 1, 0);
     }
   }
@@ -67,15 +68,22 @@ final class PartReader implements Closeable {
     return null;
   }
 
+  /** Call it in the order of the keys. */
   Bytes valueOf(Entry entry) throws IOException {
     while (values.size() <= entry.layer()) {
-      String name = layers.get(values.size()).values().file();
-      values.add(new RandomAccessFile(folder.resolve(name).toFile(), "r"));
+      values.add(open(layers.get(values.size()).values()));
     }
+    DataInputStream in = values.get(entry.layer());
     byte[] value = new byte[entry.length()];
-    values.get(entry.layer()).seek(entry.offset());
-    values.get(entry.layer()).readFully(value);
+    in.skipNBytes(entry.offset() - valuesPassed[entry.layer()]);
+    in.readFully(value);
+    valuesPassed[entry.layer()] = entry.offset() + entry.length();
     return Compression.restore(entry.header(), value);
+  }
+
+  private DataInputStream open(Manifest.Checksummed file) throws IOException {
+    return new DataInputStream(
+        new BufferedInputStream(Files.newInputStream(folder.resolve(file.file())), BUFFER_BYTES));
   }
 
   @Override

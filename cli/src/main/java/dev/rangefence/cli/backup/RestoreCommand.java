@@ -169,13 +169,15 @@ public final class RestoreCommand extends TargetedCommand {
           checkContent(folder, part);
           long keys = 0;
           long bytes = 0;
+          long valueBytes = 0;
           try (PartReader reader = new PartReader(folder, part.layers())) {
             for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
               keys++;
               bytes += entry.bytes();
-              progress.add(entry.length());
+              valueBytes += entry.length();
             }
           }
+          progress.add(keys, valueBytes);
           if (keys != part.keys() || bytes != part.bytes()) {
             throw new DamagedBackup(folder, "has a manifest whose totals do not fit its files");
           }
@@ -233,17 +235,17 @@ public final class RestoreCommand extends TargetedCommand {
 
   private static void write(BackupFolder folder, Part part, Load load, int index)
       throws IOException {
-    load.piece(
-        index,
-        part.keys(),
-        Manifest.PARTS.get(index),
-        taker -> {
-          try (PartReader reader = new PartReader(folder, part.layers())) {
-            for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
-              taker.accept(entry.key(), reader.valueOf(entry));
-            }
-          }
-          checkContent(folder, part); // The read-back compares only with what was just read.
-        });
+    load.piece(index, part.keys(), Manifest.PARTS.get(index), List.of(keysOf(folder, part)));
+  }
+
+  private static Load.Keys keysOf(BackupFolder folder, Part part) {
+    return taker -> {
+      try (PartReader reader = new PartReader(folder, part.layers())) {
+        for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
+          taker.accept(entry.key(), reader.valueOf(entry));
+        }
+      }
+      checkContent(folder, part); // The read-back compares only with what was just read.
+    };
   }
 }

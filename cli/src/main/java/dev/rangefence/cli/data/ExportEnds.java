@@ -10,7 +10,14 @@ final class ExportEnds {
   private boolean lacksStart;
   private boolean stray;
 
-  void note(Line line) {
+  /** What a line says of the export that it is from. */
+  record Marks(@Nullable String export, @Nullable Long keys, boolean hasVersion) {
+    static Marks of(Line line) {
+      return new Marks(line.export(), line.keys(), line.version() != null);
+    }
+  }
+
+  void note(Marks line) {
     lines++;
     if (Line.BEGIN.equals(line.export())) {
       open++;
@@ -19,7 +26,7 @@ final class ExportEnds {
       lacksStart |= open == 0;
       open = Math.max(0, open - 1);
       promised += keys == null ? 0 : keys;
-    } else if (line.export() == null && line.version() != null && open == 0) {
+    } else if (line.export() == null && line.hasVersion() && open == 0) {
       stray = true;
     }
   }

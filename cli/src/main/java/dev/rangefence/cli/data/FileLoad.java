@@ -1,15 +1,17 @@
 package dev.rangefence.cli.data;
 
-import static java.util.Objects.requireNonNull;
-
+import org.apache.commons.io.function.IOFunction;
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.load.KeyCensus;
+import dev.rangefence.load.Run;
+import dev.rangefence.load.Scratch;
+import dev.rangefence.load.SortedKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** Founds a cluster from files, each of which is one piece of a {@link Load}. */
@@ -20,44 +22,61 @@ final class FileLoad implements Load.Filler {
   private final List<ImportFile> files;
 
   private final Share share;
-  private final Map<Integer, CheckedFile> checked = new ConcurrentHashMap<>();
+  private final boolean compression;
+  private final List<CheckedFile> own;
   private final String source;
 
-  /** The check comes first: a file that changes before it is hashed then gives no key. */
-  FileLoad(List<ImportFile> files, Share share) throws IOException {
+  FileLoad(List<ImportFile> files, Share share, boolean compression, Scratch scratch)
+      throws IOException {
     this.files = files.stream().map(it -> new ImportFile(it.name(), it.opener(), true)).toList();
     this.share = share;
-    share.forEach(
-        files.size(), THREADS, piece -> checked.put(piece, new CheckedFile(files.get(piece))));
-    source = files.size() == 1 ? nameOf(0) : nameOfAll();
+    this.compression = compression;
+    own =
+        new FileSorter(
+                scratch,
+                (_, value) -> compression ? Compression.compress(value) : value,
+                new Progress("sorted", 0))
+            .sort(files, share);
+    source =
+        files.size() == 1
+            ? checked(0).name()
+            : nameOfAll(piece -> share.has(piece) ? checked(piece).hash() : files.get(piece).hash());
   }
 
-  void run(Target target, Duration timeout, boolean compression) {
-    long total = checked.values().stream().mapToLong(CheckedFile::entries).sum();
+  void run(Target target, Duration timeout) {
+    long total = own.stream().mapToLong(CheckedFile::entries).sum();
     Load.run(
         target,
         timeout,
-        new Load.Plan(source, this::nameOf, files.size(), share, compression, null),
+        new Load.Plan(source, piece -> checked(piece).name(), files.size(), share, compression, null),
         new Progress("imported", total),
         this);
   }
 
   /** Only the other shares' files can tell a share that its own belong with those that are in. */
-  private String nameOfAll() throws IOException {
+  private String nameOfAll(IOFunction<Integer, String> hashOfPiece) throws IOException {
     String[] hashes = new String[files.size()];
-    Share.ALL.forEach(files.size(), THREADS, piece -> hashes[piece] = files.get(piece).hash());
+    Share.ALL.forEach(files.size(), THREADS, piece -> hashes[piece] = hashOfPiece.apply(piece));
     return "the %d files whose contents have the hash %s"
         .formatted(files.size(), DigestUtils.sha256Hex(String.join("", hashes)));
   }
 
-  private String nameOf(int piece) {
-    return requireNonNull(checked.get(piece)).name();
+  private CheckedFile checked(int piece) {
+    return own.get(piece / share.of());
+  }
+
+  private static List<Load.Keys> partsOf(List<CheckedFile> some) {
+    SortedKeys keys = new SortedKeys(some.stream().flatMap(it -> it.runs().stream()).toList());
+    return IntStream.range(0, Run.PARTS.size())
+        .<Load.Keys>mapToObj(part -> taker -> keys.give(part, taker))
+        .toList();
   }
 
   @Override
   public void fill(Load load, int piece) throws IOException {
-    CheckedFile file = requireNonNull(checked.get(piece));
-    load.piece(piece, file.entries(), files.size() == 1 ? Interval.ALL : null, file);
+    CheckedFile file = checked(piece);
+    load.piece(
+        piece, file.entries(), files.size() == 1 ? Interval.ALL : null, partsOf(List.of(file)));
   }
 
   /** Several files are read back by name, which shows no key that none of them has. */
@@ -74,10 +93,14 @@ final class FileLoad implements Load.Filler {
             ImportFile file = files.get(piece);
             file.read(entry -> keys.addFromSource(entry.key()), file.changed());
           });
-      if (!nameOfAll().equals(source)) {
-        throw new IllegalStateException("a file changed during the import. Put it back as it was");
-      }
+      requireUnchanged(piece -> files.get(piece).hash());
       load.requireOnly(keys);
+    }
+  }
+
+  private void requireUnchanged(IOFunction<Integer, String> hashOfPiece) throws IOException {
+    if (!nameOfAll(hashOfPiece).equals(source)) {
+      throw new IllegalStateException("a file changed during the import. Put it back as it was");
     }
   }
 }

@@ -19,6 +19,7 @@ import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.load.Loader;
+import dev.rangefence.load.Scratch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -89,6 +90,13 @@ public final class ImportCommand extends TargetedCommand {
 
   @Option(names = "--compression", description = "Compress the values.")
   private boolean compression;
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      defaultValue = "${sys:java.io.tmpdir}",
+      description = "Where to sort the keys and values (default: the temporary folder).")
+  private Path scratchFolder;
 
   private @Nullable RangefenceClient client;
   private boolean begun;
@@ -167,7 +175,7 @@ public final class ImportCommand extends TargetedCommand {
 
   /** For when a pipe's end must be seen before its start is written. */
   private void checkAndWriteCopyOf(ImportFile pipe) throws IOException {
-    Path scratch = Files.createTempFile("rangefence-import-", "");
+    Path scratch = Files.createTempFile(scratchFolder, "rangefence-import-", "");
     try (FileChannel copy = FileChannel.open(scratch, READ, WRITE, DELETE_ON_CLOSE);
         InputStream in = pipe.opener().open()) {
       in.transferTo(Channels.newOutputStream(copy));
@@ -231,9 +239,17 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private void load(List<ImportFile> files) throws IOException {
-    FileLoad load = new FileLoad(files, share);
-    requireNoOpenCluster();
-    load.run(target, timeout, compression);
+    try (Scratch sorted = new Scratch(scratchFolder)) {
+      FileLoad load = new FileLoad(files, share, compression, sorted);
+      requireNoOpenCluster();
+      load.run(target, timeout);
+    } catch (Scratch.Unwritable e) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "%s. %s. Give --scratch a folder with room for all keys and values"
+              .formatted(e.getMessage(), NOTHING_WRITTEN),
+          e);
+    }
   }
 
   private long write(ImportFile input, long total, Predicate<Entry> counts) throws IOException {

@@ -3,8 +3,7 @@ package dev.rangefence.cli.data;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.launcher.CommandFailure;
-import dev.rangefence.launcher.Exit;
+import dev.rangefence.load.SortedKeys;
 import dev.rangefence.load.Versions;
 import java.io.IOException;
 import java.util.Iterator;
@@ -54,10 +53,7 @@ final class KeyComparison {
       if (!stored.found()) {
         throw new IllegalStateException("storage has lost the key " + key);
       } else if (!stored.value().equals(value)) {
-        throw new CommandFailure(
-            Exit.UNKNOWN,
-            "two files give the key %s different values, so the cluster stays closed. Remove one, and start again on empty nodes"
-                .formatted(key));
+        throw new SortedKeys.TwoValues(key);
       }
       versions.add(stored.version());
     });

@@ -19,6 +19,7 @@ import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.core.internal.Limits;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Consumer;
 import java.util.zip.ZipException;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ final class LineReader {
   private final boolean mayBePartial;
   private final MappingIterator<Line> lines;
   private final ExportEnds ends = new ExportEnds();
+  private final Consumer<ExportEnds.Marks> marks;
   private long entries;
 
   /**
@@ -75,14 +77,27 @@ final class LineReader {
   LineReader(String source, InputStream in, boolean mayBePartial) throws IOException {
     this.source = source;
     this.mayBePartial = mayBePartial;
+    this.marks = ends::note;
     try {
-      // Given the stream itself, Jackson would unwrap an array and ignore whatever follows it.
-      this.lines =
-          LINES.readValues(
-              new DistinctFields(LINES.createParser(new JoinedFiles(Gzip.unpackIfNeeded(in)))));
+      this.lines = linesOf(Gzip.unpackIfNeeded(in));
     } catch (ZipException e) {
       throw damaged(e);
     }
+  }
+
+  /**
+   * Reads some of a file's plain text, and leaves it to {@code marks} whether lines are missing.
+   */
+  LineReader(InputStream stretch, Consumer<ExportEnds.Marks> marks) throws IOException {
+    this.source = "a stretch";
+    this.mayBePartial = true;
+    this.marks = marks;
+    this.lines = linesOf(stretch);
+  }
+
+  /** Given the stream itself, Jackson would unwrap an array and ignore whatever follows it. */
+  private static MappingIterator<Line> linesOf(InputStream plain) throws IOException {
+    return LINES.readValues(new DistinctFields(LINES.createParser(new JoinedFiles(plain))));
   }
 
   /** Returns the next entry, or null at the end of input that is whole. */
@@ -95,7 +110,7 @@ final class LineReader {
         if (fields == null) {
           throw new IllegalArgumentException("expected an object, not null");
         }
-        ends.note(fields);
+        marks.accept(ExportEnds.Marks.of(fields));
         if (!fields.equals(Line.NO_KEYS)) {
           entries++;
           Key key = fields.toKey();

@@ -1,5 +1,8 @@
 package dev.rangefence.cli.data;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import dev.rangefence.load.SortedKeys;
 import dev.rangefence.cli.admin.Owners;
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.client.BulkWriter;
@@ -82,7 +85,7 @@ public final class Load {
     }
   }
 
-  /** Gives each key of one piece, once. */
+  /** Gives some keys, once each. Those of one part come in the order of a scan. */
   public interface Keys {
     void giveTo(BiConsumer<Key, Bytes> taker) throws IOException;
   }
@@ -169,8 +172,9 @@ public final class Load {
    * Writes a piece and reads it back, unless an earlier run has.
    *
    * @param positions where it has every key, or null if its keys lie among other pieces'
+   * @param parts its keys, in the order of their positions
    */
-  public void piece(int number, long size, @Nullable Interval positions, Keys keys)
+  public void piece(int number, long size, @Nullable Interval positions, List<Keys> parts)
       throws IOException {
     String name = plan.names().apply(number);
     if (!insist(() -> loader.begin(number, name))) {
@@ -179,27 +183,47 @@ public final class Load {
     }
     Contents written = new Contents();
     Versions versions = new Versions();
-    try (BulkWriter writer = BulkWriter.ofLoader(client)) {
-      keys.giveTo((key, value) -> {
-        if (positions != null) {
-          written.add(key, value);
-        }
-        writer.put(
-            key,
-            value,
-            Condition.ifAbsent(),
-            outcome -> {
-              versions.add(versionAfter(outcome));
-              progress.add(value.length());
+    // Sorted keys go to one server after the other, so several parts are written side by side.
+    int lanes = Math.clamp(threads / plan.share().pieces(plan.pieces()).size(), 1, parts.size());
+    Share.ALL.forEach(
+        lanes,
+        lanes,
+        lane -> {
+          try (BulkWriter writer = BulkWriter.ofLoader(client)) {
+            Keys keys = joined(parts, new Share(lane + 1, lanes), number);
+            keys.giveTo((key, value) -> {
+              if (positions != null) {
+                written.add(key, value);
+              }
+              writer.put(
+                  key,
+                  value,
+                  Condition.ifAbsent(),
+                  outcome -> {
+                    versions.add(versionAfter(outcome));
+                    progress.add(value.length());
+                  });
             });
-      });
-    }
+          }
+        });
+    Keys all = joined(parts, Share.ALL, number);
     insist(() ->
         loader.seal(
             number,
             name,
             versions,
-            () -> positions == null ? compare(keys) : scan(positions, written)));
+            () -> positions == null ? compare(all) : scan(positions, written)));
+  }
+
+  /** Each piece starts at another part. */
+  private static Keys joined(List<Keys> parts, Share lane, int piece) {
+    return taker -> {
+      List<Integer> order = new ArrayList<>(lane.pieces(parts.size()));
+      Collections.rotate(order, piece);
+      for (int part : order) {
+        parts.get(part).giveTo(taker);
+      }
+    };
   }
 
   /** One that is not known costs a second read-back. */
@@ -270,6 +294,9 @@ public final class Load {
   }
 
   private static CommandFailure unfinished(Target target, Exception cause) {
+    if (Causes.unwrap(cause) instanceof SortedKeys.TwoValues twice) {
+      return new CommandFailure(Exit.UNKNOWN, String.valueOf(twice.getMessage()), cause);
+    }
     String remedy = isLasting(cause) ? "" : ": run this again to go on";
     String state =
         target

@@ -38,10 +38,14 @@ public record Share(int number, int of) {
     }
   }
 
+  boolean has(int piece) {
+    return piece % of == number - 1;
+  }
+
   /** Its own among so many. Neighbours share a storage group, so they lie far apart in the list. */
   public List<Integer> pieces(int count) {
     return IntStream.range(0, count)
-        .filter(piece -> piece % of == number - 1)
+        .filter(this::has)
         .boxed()
         .sorted(Comparator.comparing(Integer::reverse, Integer::compareUnsigned))
         .toList();
