@@ -21,6 +21,10 @@
       <artifactId>rangefence-control</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-storage-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>commons-codec</groupId>
       <artifactId>commons-codec</artifactId>
       <version>1.19.0</version>

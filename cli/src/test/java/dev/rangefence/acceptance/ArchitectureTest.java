@@ -45,7 +45,7 @@ class ArchitectureTest {
           entry("postgres", List.of("store")),
           entry("front", List.of("postgres", "store")),
           entry("control", List.of("protocol", "store")),
-          entry("load", List.of("client", "control")),
+          entry("load", List.of("client", "control", "store")),
           entry("placement", List.of("raft", "store")),
           entry("storage", List.of("control", "node", "raft", "store")),
           entry("controller", List.of("control", "node", "placement", "protocol", "raft", "store")),

@@ -175,9 +175,7 @@ public final class Loader {
     Key receipt = receipts.get(piece);
     return read(List.of(EPOCH, receipt))
         .thenCompose(seen -> {
-          if (!has(seen, EPOCH, source)
-              || !name.equals(nameIn(seen, receipt))
-              || isSealed(seen, receipt)) {
+          if (!maySeal(seen, receipt, name)) {
             return completedFuture(null);
           }
           return write(receipt, Bytes.utf8(name), unchanged(seen, receipt))
@@ -194,6 +192,37 @@ public final class Loader {
                             : seal(piece, name, after, readBack));
               });
         });
+  }
+
+  /** The epoch, for {@link #sealIn}. */
+  public CompletableFuture<Long> epoch() {
+    return read(List.of(EPOCH)).thenApply(seen -> numberOf(seen, EPOCH));
+  }
+
+  /**
+   * Like {@link #seal}, but only for Rangefence's own storage, which loses nothing within an epoch.
+   *
+   * @param epoch from before the piece's keys were written or read back
+   */
+  public CompletableFuture<Void> sealIn(long epoch, int piece, String name) {
+    Key receipt = receipts.get(piece);
+    return read(List.of(EPOCH, receipt))
+        .thenCompose(seen ->
+            numberOf(seen, EPOCH) == epoch && maySeal(seen, receipt, name)
+                ? replace(seen, List.of(receipt), sealOf(seen, name))
+                : completedFuture(null));
+  }
+
+  private boolean maySeal(Map<Key, Versioned> seen, Key receipt, String name) {
+    return has(seen, EPOCH, source)
+        && name.equals(nameIn(seen, receipt))
+        && !isSealed(seen, receipt);
+  }
+
+  /** Whether a run of this source has reserved the cluster. */
+  public CompletableFuture<Boolean> isBegun() {
+    return read(Loading.BANNERS)
+        .thenApply(seen -> Loading.BANNERS.stream().anyMatch(it -> has(seen, it, source)));
   }
 
   /** Yields the pieces that are not sealed. If there are none, the cluster is open. */

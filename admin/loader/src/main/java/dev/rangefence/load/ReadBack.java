@@ -6,6 +6,7 @@ import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.store.load.Digest;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,16 +53,17 @@ public final class ReadBack {
           return true;
         };
     return Loader.all(intervals.stream().map(it -> new ReadBack(client, it, hashers, note).whole))
-        .thenCompose(_ -> {
-          if (found.keys() < written.keys()) {
-            return Loader.stop(
-                "storage has lost %d of the keys that were written"
-                    .formatted(written.keys() - found.keys()));
-          }
-          return found.sum().equals(written.sum())
-              ? completedFuture(versions)
-              : Loader.stopForGood(FOREIGN);
-        });
+        .thenCompose(_ -> requireSame(found.digest(), written.digest()))
+        .thenApply(_ -> versions);
+  }
+
+  public static CompletableFuture<Void> requireSame(Digest found, Digest written) {
+    if (found.keys() < written.keys()) {
+      return Loader.stop(
+          "storage has lost %d of the keys that were written"
+              .formatted(written.keys() - found.keys()));
+    }
+    return found.equals(written) ? completedFuture(null) : Loader.stopForGood(FOREIGN);
   }
 
   /** Scans the intervals side by side, and fails if they hold a key that the source lacks. */

@@ -201,7 +201,7 @@ public final class RestoreCommand extends TargetedCommand {
         timeout,
         planOf(manifest),
         new Progress("restored", ownKeys(manifest)),
-        (load, index) -> write(folder, manifest.parts().get(index), load, index))) {
+        index -> pieceOf(folder, manifest.parts().get(index), index))) {
       return false;
     }
     try {
@@ -233,9 +233,9 @@ public final class RestoreCommand extends TargetedCommand {
     }
   }
 
-  private static void write(BackupFolder folder, Part part, Load load, int index)
-      throws IOException {
-    load.piece(index, part.keys(), Manifest.PARTS.get(index), List.of(keysOf(folder, part)));
+  private static Load.Piece pieceOf(BackupFolder folder, Part part, int index) {
+    return new Load.Piece(
+        part.keys(), Manifest.PARTS.get(index), true, List.of(keysOf(folder, part)));
   }
 
   private static Load.Keys keysOf(BackupFolder folder, Part part) {

@@ -1,18 +1,22 @@
 package dev.rangefence.cli.data;
 
-import org.apache.commons.io.function.IOFunction;
 import dev.rangefence.cli.common.Target;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.Compression;
+import dev.rangefence.load.Contents;
 import dev.rangefence.load.KeyCensus;
 import dev.rangefence.load.Run;
 import dev.rangefence.load.Scratch;
 import dev.rangefence.load.SortedKeys;
+import dev.rangefence.store.load.Digest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.io.function.IOFunction;
 
 /** Founds a cluster from files, each of which is one piece of a {@link Load}. */
 final class FileLoad implements Load.Filler {
@@ -22,6 +26,7 @@ final class FileLoad implements Load.Filler {
   private final List<ImportFile> files;
 
   private final Share share;
+  private final Scratch scratch;
   private final boolean compression;
   private final List<CheckedFile> own;
   private final String source;
@@ -30,6 +35,7 @@ final class FileLoad implements Load.Filler {
       throws IOException {
     this.files = files.stream().map(it -> new ImportFile(it.name(), it.opener(), true)).toList();
     this.share = share;
+    this.scratch = scratch;
     this.compression = compression;
     own =
         new FileSorter(
@@ -40,7 +46,8 @@ final class FileLoad implements Load.Filler {
     source =
         files.size() == 1
             ? checked(0).name()
-            : nameOfAll(piece -> share.has(piece) ? checked(piece).hash() : files.get(piece).hash());
+            : nameOfAll(
+                piece -> share.has(piece) ? checked(piece).hash() : files.get(piece).hash());
   }
 
   void run(Target target, Duration timeout) {
@@ -73,18 +80,55 @@ final class FileLoad implements Load.Filler {
   }
 
   @Override
-  public void fill(Load load, int piece) throws IOException {
-    CheckedFile file = checked(piece);
-    load.piece(
-        piece, file.entries(), files.size() == 1 ? Interval.ALL : null, partsOf(List.of(file)));
+  public Load.Piece piece(int number) {
+    return pieceOf(List.of(checked(number)));
   }
 
-  /** Several files are read back by name, which shows no key that none of them has. */
+  /** Merged, the files give storage each stretch of keys just once. */
+  @Override
+  public List<Load.Bundle> bundles(Share ownShare, int pieces) {
+    return List.of(new Load.Bundle(ownShare.pieces(pieces), pieceOf(own)));
+  }
+
+  private Load.Piece pieceOf(List<CheckedFile> some) {
+    long size = some.stream().mapToLong(CheckedFile::entries).sum();
+    return new Load.Piece(size, Interval.ALL, some.size() == files.size(), partsOf(some));
+  }
+
   @Override
   public void checkWhole(Load load) throws IOException {
-    if (files.size() == 1) {
-      return;
+    if (files.size() > 1 && load.isDirect()) {
+      requireExactlyAll(load);
+    } else if (files.size() > 1) {
+      requireNoStranger(load);
     }
+  }
+
+  /** Sorts all files again, with a hash in the place of each value. */
+  private void requireExactlyAll(Load load) throws IOException {
+    List<CheckedFile> all =
+        new FileSorter(
+                scratch,
+                (key, value) ->
+                    Bytes.wrap(
+                        ByteBuffer.allocate(Long.BYTES)
+                            .putLong(Digest.of(key, value).sum())
+                            .array()),
+                new Progress("checked", 0))
+            .sort(files, Share.ALL);
+    requireUnchanged(piece -> all.get(piece).hash());
+    List<Load.Keys> parts = partsOf(all);
+    load.requireExactly(
+        parts.size(),
+        part -> {
+          Contents wanted = new Contents();
+          parts.get(part).giveTo((_, hash) -> wanted.add(new Digest(1, hash.asBuffer().getLong())));
+          return wanted.digest();
+        });
+  }
+
+  /** The files have been read back by name, which shows no key that none of them has. */
+  private void requireNoStranger(Load load) throws IOException {
     try (KeyCensus keys = new KeyCensus()) {
       Share.ALL.forEach(
           files.size(),

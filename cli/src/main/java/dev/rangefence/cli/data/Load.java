@@ -1,8 +1,7 @@
 package dev.rangefence.cli.data;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import dev.rangefence.load.SortedKeys;
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.cli.admin.Owners;
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.client.BulkWriter;
@@ -26,16 +25,24 @@ import dev.rangefence.load.Contents;
 import dev.rangefence.load.KeyCensus;
 import dev.rangefence.load.Loader;
 import dev.rangefence.load.ReadBack;
+import dev.rangefence.load.SortedKeys;
 import dev.rangefence.load.Versions;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.load.Digest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
@@ -51,14 +58,26 @@ public final class Load {
   /** Several, since each piece spends some of its time on receipts and on reading back. */
   private static final int PIECES_PER_GROUP = 3;
 
+  /** A small piece mostly waits, for five commits in a row. Storage's load has its own bound. */
+  private static final int DIRECT_PIECES = 48;
+
   /** A piece's open writes, and the garbage that they leave. */
   private static final long HEAP_PER_PIECE_BYTES = 64 << 20;
+
+  /** Marks a source in the banners, so that only runs which end a direct load take part (I11). */
+  private static final String DIRECTLY = " (straight into storage)";
 
   private final RangefenceClient client;
   private final Loader loader;
   private final Plan plan;
   private final Progress progress;
   private final int threads;
+
+  /** Null if all runs write through the cache servers. */
+  private final @Nullable DirectLoad direct;
+
+  /** Whether this run has compared all of storage with all of the source. */
+  private volatile boolean comparedAll;
 
   /**
    * What is to be loaded.
@@ -75,15 +94,34 @@ public final class Load {
       boolean compression,
       @Nullable ClusterId origin) {}
 
-  /** Calls {@link Load#piece} for the piece of this number. */
+  /** The keys of a source. */
   public interface Filler {
-    void fill(Load load, int piece) throws IOException;
+    Piece piece(int number);
+
+    /** The pieces that are best written together, in each case with all their keys. */
+    default List<Bundle> bundles(Share share, int pieces) {
+      return share.pieces(pieces).stream()
+          .map(number -> new Bundle(List.of(number), piece(number)))
+          .toList();
+    }
 
     /** Runs once every share's pieces are in. If it fails, the cluster stays closed. */
     default void checkWhole(Load load) throws IOException {
       // A piece that has positions of its own has been compared with all that is there.
     }
   }
+
+  /**
+   * Some keys.
+   *
+   * @param size how many, for the progress
+   * @param alone whether no other piece has keys at their positions
+   * @param parts the keys of each equal part of {@code positions}
+   */
+  public record Piece(long size, Interval positions, boolean alone, List<Keys> parts) {}
+
+  /** The pieces of these numbers, as one. */
+  public record Bundle(List<Integer> numbers, Piece keys) {}
 
   /** Gives some keys, once each. Those of one part come in the order of a scan. */
   public interface Keys {
@@ -92,10 +130,20 @@ public final class Load {
 
   private Load(Target target, Duration timeout, Plan plan, Progress progress) {
     this.client = client(target, timeout, plan.compression());
-    this.loader = new Loader(target.admin(), client, plan.source(), plan.pieces());
+    Loader plain = new Loader(target.admin(), client, plan.source(), plan.pieces());
+    // A load that release 0.4 has begun goes on as it began, since such a run may still wake up.
+    this.direct =
+        DirectLoad.into(target, timeout, plan.share())
+            .filter(_ -> !insist(plain::isBegun))
+            .orElse(null);
+    this.loader =
+        direct == null
+            ? plain
+            : new Loader(target.admin(), client, plan.source() + DIRECTLY, plan.pieces());
     this.plan = plan;
     this.progress = progress;
-    int wanted = PIECES_PER_GROUP * target.storage().overview().join().groups().size();
+    int groups = target.storage().overview().join().groups().size();
+    int wanted = direct == null ? PIECES_PER_GROUP * groups : DIRECT_PIECES;
     this.threads =
         Math.clamp(
             Math.min(wanted, Runtime.getRuntime().maxMemory() / HEAP_PER_PIECE_BYTES), 8, 64);
@@ -127,7 +175,7 @@ public final class Load {
       throw unfinished(target, e);
     }
     try {
-      plan.share().forEach(plan.pieces(), load.threads, piece -> filler.fill(load, piece));
+      load.fill(filler);
       progress.finish();
       return load.openIfWhole(filler);
     } catch (CommandFailure explained) {
@@ -135,6 +183,62 @@ public final class Load {
     } catch (IOException | RuntimeException e) {
       throw unfinished(target, e);
     }
+  }
+
+  /** A recovery, or a run that was about to open the cluster, may have ended the direct load. */
+  private void fill(Filler filler) throws IOException {
+    if (direct != null) {
+      try {
+        fillDirectly(direct, filler.bundles(plan.share(), plan.pieces()));
+        return;
+      } catch (DirectLoad.Ended _) {
+        direct.end().join();
+      }
+    }
+    plan.share().forEach(plan.pieces(), threads, number -> write(number, filler.piece(number)));
+  }
+
+  private void fillDirectly(DirectLoad into, List<Bundle> bundles) throws IOException {
+    long epoch = insist(loader::epoch);
+    Share.inOrder(
+        bundles,
+        threads,
+        bundle -> {
+          Queue<Integer> unsealed = new ConcurrentLinkedQueue<>();
+          Share.inOrder(
+              bundle.numbers(),
+              threads,
+              number -> {
+                if (insist(() -> loader.begin(number, plan.names().apply(number)))) {
+                  unsealed.add(number);
+                }
+              });
+          if (unsealed.isEmpty()) {
+            progress.skip(bundle.keys().size());
+            return;
+          }
+          fillDirectly(into, bundle.keys());
+          Share.inOrder(
+              List.copyOf(unsealed),
+              threads,
+              number -> insist(() -> loader.sealIn(epoch, number, plan.names().apply(number))));
+        });
+  }
+
+  private void fillDirectly(DirectLoad into, Piece piece) throws IOException {
+    List<Interval> positions = piece.positions().divide(piece.parts().size());
+    Share.ALL.forEach(
+        positions.size(),
+        threads,
+        part -> {
+          Keys keys = piece.parts().get(part);
+          if (piece.alone()) {
+            into.fill(positions.get(part), keys, plan.compression(), progress);
+          } else {
+            into.add(keys, plan.compression(), progress);
+          }
+        });
+    comparedAll = piece.alone() && piece.positions().equals(Interval.ALL);
   }
 
   private boolean openIfWhole(Filler filler) throws IOException {
@@ -158,8 +262,29 @@ public final class Load {
   }
 
   private CompletableFuture<?> checkWhole(Filler filler) {
-    return CompletableFuture.runAsync(
-        () -> Uncheck.run(() -> filler.checkWhole(this)), Thread.ofPlatform().daemon()::start);
+    return (direct == null ? CompletableFuture.<Void>completedFuture(null) : direct.end())
+        .thenRunAsync(
+            () -> {
+              if (!comparedAll) {
+                Uncheck.run(() -> filler.checkWhole(this));
+              }
+            },
+            Thread.ofPlatform().daemon()::start);
+  }
+
+  /** Whether {@link #requireExactly} is to be used, since no piece has been read back by name. */
+  boolean isDirect() {
+    return direct != null;
+  }
+
+  /** Compares each equal part of all positions with its digest. */
+  void requireExactly(int parts, IOFunction<Integer, Digest> digestOfPart) throws IOException {
+    List<Interval> positions = Interval.ALL.divide(parts);
+    Share.ALL.forEach(
+        parts,
+        threads,
+        part ->
+            requireNonNull(direct).requireExactly(positions.get(part), digestOfPart.apply(part)));
   }
 
   /** Scans the whole cluster, and fails if it has a key that {@code source} lacks. */
@@ -168,17 +293,12 @@ public final class Load {
         .join();
   }
 
-  /**
-   * Writes a piece and reads it back, unless an earlier run has.
-   *
-   * @param positions where it has every key, or null if its keys lie among other pieces'
-   * @param parts its keys, in the order of their positions
-   */
-  public void piece(int number, long size, @Nullable Interval positions, List<Keys> parts)
-      throws IOException {
+  /** Writes a piece through the cache servers and reads it back, unless an earlier run has. */
+  private void write(int number, Piece piece) throws IOException {
+    List<Keys> parts = piece.parts();
     String name = plan.names().apply(number);
     if (!insist(() -> loader.begin(number, name))) {
-      progress.skip(size);
+      progress.skip(piece.size());
       return;
     }
     Contents written = new Contents();
@@ -192,7 +312,7 @@ public final class Load {
           try (BulkWriter writer = BulkWriter.ofLoader(client)) {
             Keys keys = joined(parts, new Share(lane + 1, lanes), number);
             keys.giveTo((key, value) -> {
-              if (positions != null) {
+              if (piece.alone()) {
                 written.add(key, value);
               }
               writer.put(
@@ -212,7 +332,7 @@ public final class Load {
             number,
             name,
             versions,
-            () -> positions == null ? compare(all) : scan(positions, written)));
+            () -> piece.alone() ? scan(piece.positions(), written) : compare(all)));
   }
 
   /** Each piece starts at another part. */
@@ -274,6 +394,7 @@ public final class Load {
         .getAllAsync(Loading.BANNERS)
         .join(); // A user who may not load is refused here, for certain.
     try {
+      DirectLoad.into(target, timeout, Share.ALL).ifPresent(direct -> direct.end().join());
       Loader.open(target.admin(), client).join();
       return true;
     } catch (CompletionException e) {
@@ -289,6 +410,7 @@ public final class Load {
     return switch (Causes.unwrap(failure)) {
       case Loader.Stopped stopped -> stopped.isLasting();
       case ReadException read -> read.reason() == Reason.DENIED;
+      case StorageAdminException storage -> storage.kind() == StorageAdminException.Kind.REFUSED;
       default -> false;
     };
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -53,13 +54,18 @@ public record Share(int number, int of) {
 
   /** After a failure no further piece is begun. It is thrown once those under way have ended. */
   public void forEach(int count, int threads, Job job) throws IOException {
+    inOrder(pieces(count), threads, job::run);
+  }
+
+  /** Like {@link #forEach}, for any items. */
+  static <T> void inOrder(List<T> items, int threads, IOConsumer<T> job) throws IOException {
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-      for (int piece : pieces(count)) {
+      for (T item : items) {
         pool.execute(() -> {
           try {
             if (failure.get() == null) {
-              job.run(piece);
+              job.accept(item);
             }
           } catch (IOException | RuntimeException | Error e) {
             failure.compareAndSet(null, Causes.unwrap(e));

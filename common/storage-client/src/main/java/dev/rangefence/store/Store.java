@@ -168,6 +168,11 @@ public interface Store extends AutoCloseable {
     return scan(cursor);
   }
 
+  /** Whether a loader may add keys under no guard, for as long as the cluster is closed (I11). */
+  default boolean takesDirectLoads() {
+    return true;
+  }
+
   /** Ends the calls that are still open, as if storage had not answered them. */
   @Override
   void close();

@@ -16,9 +16,11 @@ import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +66,17 @@ final class ClosedClusterTest extends Story {
 
     assertThat(refusalOf(client.call(SCAN))).isEqualTo(Refusal.UNAVAILABLE);
     assertThat(refusalOf(loader.put("k", "v"))).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  /** A loader's reads of its receipts find nothing, which in an open cluster starts a scan. */
+  @Test
+  void aKeyThatALoaderPutsStraightIntoStorageIsNotRuledOut() {
+    IntStream.range(0, 10).forEach(i -> await(loader.get("not found, on each of the loops " + i)));
+    world.runFor(Duration.ofSeconds(2));
+    seed("k", "v");
+    a.owner().openness = Openness.OPEN;
+
+    assertThat(await(client.get("k"))).isEqualTo("v");
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.storage.group.EndKeeper;
 import dev.rangefence.storage.group.Group;
 import dev.rangefence.storage.group.GroupContext;
+import dev.rangefence.storage.group.LoadService;
 import dev.rangefence.storage.group.Outside;
 import dev.rangefence.storage.group.PlacementQueries;
 import dev.rangefence.storage.group.TransferMessage;
@@ -30,6 +31,7 @@ import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.directory.WitnessReporter;
+import dev.rangefence.store.load.LoadMessage;
 import dev.rangefence.store.replicated.Lane;
 import dev.rangefence.store.replicated.StorageMessage;
 import io.micrometer.core.instrument.Gauge;
@@ -113,6 +115,10 @@ public final class StorageServer {
     server.answer(
         TransferMessage.PROTOCOL, threads.links().getLast(), (_, request) -> node.receive(request));
     server.answer(BackupMessage.PROTOCOL, threads.links().getLast(), node::backUp);
+    server.answer(
+        LoadMessage.PROTOCOL,
+        threads.links().getLast(),
+        (caller, request) -> LoadService.ifAllowed(caller, request, node.groups::serving));
     node.showIn(meters);
     node.loop.execute(node.reporter::report);
     node.loop.execute(node.folderReporter::report);

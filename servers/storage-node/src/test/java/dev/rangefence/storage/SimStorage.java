@@ -72,6 +72,7 @@ final class SimStorage {
   boolean floorsAvailable = true;
   boolean storageIsNew = true;
   int initialNodes = 3;
+  Token lastToken = new Token(100);
 
   /** Whether storage nodes that start from now on remember the controllers' log. */
   boolean controllersAreWitnessed;
@@ -91,7 +92,6 @@ final class SimStorage {
   private long controllersTerm;
   private SimProcess cache;
   private Store store;
-  private Token lastToken = new Token(100);
 
   SimStorage(long seed, Path folder) {
     world = new SimWorld(seed);

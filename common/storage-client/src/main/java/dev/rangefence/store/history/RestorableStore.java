@@ -11,6 +11,11 @@ import java.util.concurrent.CompletableFuture;
  * {@link #gate}; the calls here do not, and those that yield a {@link Sighting} never fail.
  */
 public interface RestorableStore extends Store {
+  @Override
+  default boolean takesDirectLoads() {
+    return false;
+  }
+
   /** How often each cache server and the leading controller look at the database. */
   Duration LOOK_PAUSE = Duration.ofMillis(100);
 

@@ -21,6 +21,11 @@ public final class KeyHashes {
     return HASHER.hashBytesToLong(array, from, to - from);
   }
 
+  /** Of a key and its value together. */
+  public static long ofPair(byte[] key, byte[] value) {
+    return HASHER.hashLongLongToLong(HASHER.hashBytesToLong(key), HASHER.hashBytesToLong(value));
+  }
+
   public static int hash(long whole) {
     return Long.hashCode(whole);
   }

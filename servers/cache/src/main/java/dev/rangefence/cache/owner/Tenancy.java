@@ -25,6 +25,11 @@ public final class Tenancy {
     return isUnbroken(tenure, position) && tenure.isLeasedAt(position);
   }
 
+  /** Whether the cluster is known to have been opened to applications (I9). */
+  public boolean isPastLoading() {
+    return ownership.openness() == Openness.OPEN;
+  }
+
   /** After this, no tenure counts as unbroken here, so the loop's entries are left alone. */
   public void close() {
     closed = true;

@@ -41,6 +41,7 @@ import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.TabletInfo;
 import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
+import dev.rangefence.store.load.LoadMessage;
 import dev.rangefence.store.replicated.StorageMessage;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Confirmed;
@@ -81,6 +82,7 @@ public final class Group {
       QuorumReads reads,
       Committer committer,
       TabletMaintenance upkeep,
+      LoadService loads,
       Timer ticker) {}
 
   private final int id;
@@ -269,6 +271,13 @@ public final class Group {
             leading == null ? null : new BackupViews.Lead(leading.term(), leading.committer())));
   }
 
+  CompletableFuture<LoadMessage> load(LoadMessage.ToGroup asked) {
+    return onLoop(() ->
+        leading == null
+            ? LeaderTerm.deposed()
+            : leading.loads().answer(asked.position(), asked.step()));
+  }
+
   public CompletableFuture<?> handOver() {
     return onLoop(replica()::handOver);
   }
@@ -406,7 +415,12 @@ public final class Group {
               });
       leading =
           new Leading(
-              term, new QuorumReads(term, () -> standing(false)), committer, upkeep, ticker);
+              term,
+              new QuorumReads(term, () -> standing(false)),
+              committer,
+              upkeep,
+              new LoadService(term),
+              ticker);
     }
     publish();
   }

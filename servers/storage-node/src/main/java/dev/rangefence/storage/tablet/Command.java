@@ -3,7 +3,9 @@ package dev.rangefence.storage.tablet;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletRoute;
@@ -20,7 +22,7 @@ public sealed interface Command {
   default boolean needsRoom() {
     return switch (this) {
       case Changes changes -> !changes.writes().stream().allMatch(Write::onlyDeletes);
-      case Open _, Import _ -> true;
+      case Open _, Import _, Load _ -> true;
       default -> false;
     };
   }
@@ -50,6 +52,16 @@ public sealed interface Command {
   /** A floor that the controller was asked for after the entry {@code askedAfter} was applied. */
   @Tag(6)
   record SetFloor(Token floor, long askedAfter) implements Command {}
+
+  /** The steps of a restore or a first import, which {@link Loads} describes. */
+  sealed interface LoadStep extends Command {}
+
+  /** There is at least one key, they rise, and each has a value. */
+  @Tag(40)
+  record Load(Version version, List<Change> keys) implements LoadStep {}
+
+  @Tag(41)
+  record EndLoad(List<TabletRoute> tablets) implements LoadStep {}
 
   /** The steps that follow a loss of disks, which {@link Repairs} describes. */
   sealed interface Repair extends Command {}

@@ -1,5 +1,7 @@
 package dev.rangefence.storage.tablet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -9,11 +11,13 @@ import dev.rangefence.core.internal.Compression;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Rows.Head;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -41,7 +45,10 @@ final class Edits {
   private final Map<Key, Pending> pending = new LinkedHashMap<>();
   private final Map<Key, Optional<Head>> heads = new LinkedHashMap<>(16, 0.75f, true);
   private long headKeyBytes;
-  private boolean deletesRange;
+
+  /** Whether records have changed without a note in {@link #heads}. */
+  private boolean passesHeads;
+
   private boolean putCompressed;
 
   Edits(Engine engine, Executor workers) {
@@ -103,6 +110,44 @@ final class Edits {
     return head.bytes(key) - (old == null ? 0 : old.bytes(key));
   }
 
+  /** Those of some rising keys that have no record. One scan mostly shows that none has. */
+  List<Change> withoutRecords(List<Change> keys) {
+    Set<Key> present = new HashSet<>(pending.keySet());
+    try (Engine.View view = engine.view()) {
+      view.scan(
+          Rows.row(Rows.HEAD, keys.getFirst().key()),
+          Rows.end(Rows.HEAD, Interval.at(keys.getLast().key().position())),
+          (row, _) -> {
+            Key key = Rows.keyOf(row);
+            return key.compareTo(keys.getLast().key()) <= 0
+                && (!present.add(key) || present.size() <= keys.size());
+          });
+    }
+    boolean seenAll = present.size() <= keys.size();
+    return keys.stream()
+        .filter(it -> seenAll ? !present.contains(it.key()) : head(it.key()) == null)
+        .toList();
+  }
+
+  /**
+   * Adds records for rising keys that have none, and returns by how many bytes that grows their
+   * tablet. No record may be looked at before the next commit.
+   */
+  long putFresh(List<Change> keys, Version version) {
+    passHeads();
+    long bytes = 0;
+    for (Change change : keys) {
+      Head head = new Head(version, Compression.header(requireNonNull(change.value())));
+      put(Rows.row(Rows.HEAD, change.key()), head.encode());
+      putCompressed |= Compression.isFlagged(head.header());
+      bytes += head.bytes(change.key());
+    }
+    for (Change change : keys) {
+      put(Rows.row(Rows.VALUE, change.key()), Compression.stored(requireNonNull(change.value())));
+    }
+    return bytes;
+  }
+
   boolean havePutACompressedValue() {
     return putCompressed;
   }
@@ -121,12 +166,17 @@ final class Edits {
 
   /** No record in {@code interval} may be looked at before the next commit. */
   void deleteRecords(Interval interval) {
-    addPending();
-    deletesRange = true;
-    lookUps.forgetAll();
+    passHeads();
     for (byte kind : new byte[] {Rows.HEAD, Rows.VALUE, Rows.TOMBSTONE}) {
       edits.add(new Engine.DeleteRange(Rows.start(kind, interval), Rows.end(kind, interval)));
     }
+  }
+
+  /** Comes before changes that {@link #head} will not see. */
+  private void passHeads() {
+    addPending();
+    passesHeads = true;
+    lookUps.forgetAll();
   }
 
   void put(byte[] row, byte[] value) {
@@ -142,13 +192,13 @@ final class Edits {
     engine.write(List.copyOf(edits));
     edits.clear();
     forgetOldHeads();
-    deletesRange = false;
+    passesHeads = false;
   }
 
   private void forgetOldHeads() {
     Iterator<Key> oldest = heads.keySet().iterator();
     while (oldest.hasNext()
-        && (deletesRange || heads.size() > MAX_HEADS || headKeyBytes > MAX_HEAD_KEY_BYTES)) {
+        && (passesHeads || heads.size() > MAX_HEADS || headKeyBytes > MAX_HEAD_KEY_BYTES)) {
       headKeyBytes -= oldest.next().length();
       oldest.remove();
     }

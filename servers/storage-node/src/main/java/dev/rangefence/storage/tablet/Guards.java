@@ -11,6 +11,7 @@ import dev.rangefence.store.Guard;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.load.LoadMessage;
 import java.util.List;
 
 /**
@@ -116,6 +117,15 @@ public final class Guards {
     highest = floorToo ? Token.NONE : highest;
     floor = highest;
     floorLost |= floorToo;
+  }
+
+  /** I11. Owners' tokens show that the cluster was founded closed. */
+  boolean admitsLoads() {
+    return floor.equals(Token.NONE) && highest.isAbove(LoadMessage.LAST_TOKEN);
+  }
+
+  void endLoads() {
+    floor = LoadMessage.LAST_TOKEN;
   }
 
   boolean isFloorLost() {

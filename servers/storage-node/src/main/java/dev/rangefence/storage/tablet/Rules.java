@@ -61,6 +61,7 @@ final class Rules {
       case LoseGuards(boolean floorToo) -> loseGuards(floorToo);
       case SetFloor(Token floor, long askedAfter) -> setFloor(floor, askedAfter);
       case MoveStep step -> Moves.apply(step, tablets, edits);
+      case Command.LoadStep step -> Loads.apply(step, tablets, edits);
       case Command.Repair repair -> Repairs.apply(repair, tablets, edits);
     };
   }

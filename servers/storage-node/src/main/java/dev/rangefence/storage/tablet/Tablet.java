@@ -80,6 +80,11 @@ public final class Tablet {
     return !isFloorLost() && !highestToken().isAbove(Token.NONE);
   }
 
+  /** Whether it will never take a loader's keys again. Its first guard settles whether it does. */
+  public boolean isPastLoading() {
+    return !isUnused() && !guards.admitsLoads();
+  }
+
   public Token highestToken() {
     return guards.highest();
   }

@@ -144,9 +144,12 @@ public final class KeySetLoader {
     }
   }
 
-  /** Storage was asked for a key that has no value. */
+  /**
+   * Storage was asked for a key that has no value. While a loader may write past this server, a
+   * scan would miss its later keys (I11).
+   */
   public void readFoundNothing() {
-    wanted = true;
+    wanted |= tenancy.isPastLoading() || !store.takesDirectLoads();
     startScans();
   }
 

@@ -1,0 +1,60 @@
+# Loads straight into storage
+
+Status: current. It builds on [a load in pieces](a-load-in-pieces.md). The runs are in [bulk jobs in parallel](bulk-jobs-in-parallel.md#the-runs).
+
+## The problem
+
+A restore and a first import wrote each key as an application does: through a cache server, on condition that it is absent, and then read it back the same way.
+On 32 idle cores that made about 50,000 keys a second. A prototype that filled stopped replicas with sorted puts was eight times quicker for 20 KB values, and level with `dd`.
+But a replica that was wiped after it caught up from the log, which did not have the keys, and then led.
+
+## The options
+
+| Option | Disk writes for each copy | What keeps a replica from lacking keys | Verdict |
+|---|---|---|---|
+| Through the cache servers | 2 | The log | Kept for PostgreSQL, and as the way on after a recovery |
+| **Sorted batches as entries of the log** | 2 | The log. No rule of replication changes | Built |
+| Each replica builds its files, one entry adopts them, and the log is cut before it | 1 | A new protocol, [below](#files-beside-the-log) | Modelled, and not built |
+| An entry holds a finished table file, which the log keeps as a file of its own and the engine links | 1 | The log | Not built. We would try this next |
+
+We took the second because all that goes past the cache servers needs the same fence, whichever way the bytes travel, and that fence turned out to be most of the risk.
+The second option is that fence with nothing else new. It does **not** reach the aim of twice the time of writing three copies. It writes six, and for small values each group's loop is the limit.
+
+## What a write past the owner breaks
+
+| Danger | Rule (I11) | Shown by |
+|---|---|---|
+| An owner scans for its key set as soon as any read finds nothing, and a loader's first read of a receipt does. Every key loaded after that scan would read as absent | No scan while the cluster is closed. PostgreSQL takes no direct load, and keeps the scan, which spares its loader a read for each key | `ClosedClusterTest`, the model |
+| A paused loader wakes after a key was deleted and its tombstone forgotten | The load is ended on every tablet before the opening, also by `--abandon` | `LoadStoriesTest`, `DirectLoadIT`, the model |
+| One run falls back on the owners, one of which caches an absence, while another still loads directly | The fallback ends the load first | The model |
+| A run of release 0.4 opens the cluster, and ends nothing | A direct run names its source differently, so the two refuse each other. A load that 0.4 began goes on in the old way | `ClosedClusterIT` |
+| A recovery gives up a tablet, which starts anew with no floor, and a paused loader wakes. An independent test found this by reading. We had relied on the new cluster id, but the links of a command follow a local cluster's disks | Each request names the id that its run began with | `LoadStoriesTest` |
+| Every restore gives a key the same version, so a condition from before a restore holds after it | The version is random, from 2^61 values | |
+
+The end had to follow a tablet through splits and moves. A flag for each group fails when a tablet moves into a new group, and a flag for each tablet changes three stored formats.
+But tablets already carry a floor, below which no token may write, and a cluster that is founded closed starts its tokens at 2^38. So loaded versions lie below that, and the end raises the floor to just under it.
+A loss of guards raises the floor too, so the doubt falls on the safe side: the loader goes on through the owners.
+
+We first thought that a loader could name the guard that it had seen, since a tombstone lasts as long as its guard. That keeps deletes, but after `--abandon` a late key would still appear behind an owner that knows it to be absent.
+
+One hole is left. `restore --abandon` of release 0.4 ends no load, so a paused run of this release could add keys after it.
+
+## The read-back
+
+A leader sums 64-bit hashes of its keys and values, so no value crosses the network again. The sum was of SHA-256, which guarded against nothing more: whoever may load may write anything.
+The leader commits an empty entry after each sum. That shows that it led, and puts on record what another run had just written there.
+As before, only the leader's copy is read. The same sum lets a run that was killed skip the parts that are whole, with no receipt for each.
+
+## Files beside the log
+
+The obvious protocol is to build the files everywhere, cut every log, and then append the entry that adopts them. A small Spin model of three replicas with three wipes shows that this is not enough.
+
+| The loader appends the entry after | Result |
+|---|---|
+| Every replica has said that it has the files | A wiped replica catches up without them |
+| Every replica has said that it has cut its log | One that is wiped after its answer catches up from a peer that has yet to cut |
+| Every replica has said so twice | Two wipes pass the lack along between the questions |
+| Every replica has said so twice, within one start of its node | Holds |
+
+That model leaves out old copies of a disk, learners, and tablets that move while their files are built. Files of several shares also overlap, so imports with `--share` could not use it.
+An entry that *is* the file needs none of this, which is why we would try that first: it changes only how the log stores large entries.
