@@ -29,6 +29,8 @@ An export made 80,000 keys a second at best, and a backup 36 MB/s from each grou
 
 Reading ahead changed one test. `ExportIT` holds an export at its first line and then takes its view away, but 10 MB were now read before that. The test gives that export a smaller heap, and so fewer threads.
 
+An independent test compared exports beside a writer, and restores of backups that were taken under faults, with their sources. It found no fault, and did not try a pipe, `--join` or PostgreSQL.
+
 ## The runs
 
 `tools/loads.py` on an idle machine of 32 cores, with three storage nodes, three controllers and three cache servers on one disk, and the data in the page cache. A third of the keys have tags, and the largest tag has 6% of all keys.

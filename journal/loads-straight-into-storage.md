@@ -1,11 +1,11 @@
 # Loads straight into storage
 
-Status: current. It builds on [a load in pieces](a-load-in-pieces.md). The runs are in [bulk jobs in parallel](bulk-jobs-in-parallel.md#the-runs).
+Status: current. It builds on [a load in pieces](a-load-in-pieces.md). An import first [sorts its files](sorting-an-import.md).
 
 ## The problem
 
 A restore and a first import wrote each key as an application does: through a cache server, on condition that it is absent, and then read it back the same way.
-On 32 idle cores that made about 50,000 keys a second. A prototype that filled stopped replicas with sorted puts was eight times quicker for 20 KB values, and level with `dd`.
+On 32 idle cores that made 30,000 to 35,000 small keys a second, with the founding of the cluster. A prototype that filled stopped replicas with sorted puts was eight times quicker for 20 KB values, and level with `dd`.
 But a replica that was wiped after it caught up from the log, which did not have the keys, and then led.
 
 ## The options
@@ -47,7 +47,7 @@ As before, only the leader's copy is read. The same sum lets a run that was kill
 
 ## Files beside the log
 
-The obvious protocol is to build the files everywhere, cut every log, and then append the entry that adopts them. A small Spin model of three replicas with three wipes shows that this is not enough.
+The obvious protocol is to build the files everywhere, cut every log, and then append the entry that adopts them. [A small Spin model](files-beside-the-log.pml) of three replicas with three wipes shows that this is not enough.
 
 | The loader appends the entry after | Result |
 |---|---|
@@ -58,3 +58,23 @@ The obvious protocol is to build the files everywhere, cut every log, and then a
 
 That model leaves out old copies of a disk, learners, and tablets that move while their files are built. Files of several shares also overlap, so imports with `--share` could not use it.
 An entry that *is* the file needs none of this, which is why we would try that first: it changes only how the log stores large entries.
+
+## The runs
+
+`tools/loads.py`, as for [backups and exports](backups-and-exports-in-parallel.md#the-runs). A load's seconds include founding the cluster. The import's also include its sort, which was not timed apart.
+
+| Keys | Job | Before | After, with 9 parts at a time | Writing three such files |
+|---|---|---|---|---|
+| 400,000 of 100 B | Import | 24.3; 13.9 | 9.3; 8.5; 9.9 | 0.1 to 0.2 |
+| | Restore | 13.2; 11.4 | 8.6; 9.9; 10.0 | |
+| 30,000 of 20 KB | Import | 21.2; 20.5 | 11.9; 12.4; 11.8 | 0.6 to 0.8 |
+| | Restore | 11.8; 12.3 | 10.7; 11.8; 10.2 | |
+| 6 million of 100 B | Import | Not run | 23.2 | 0.9 |
+| | Restore | Not run | 18.5 | |
+
+About 8 s do not depend on the size. We suspected that each of 256 parts waits for five commits in a row, and went from 9 parts at a time to 48.
+
+## The independent test
+
+For 30 minutes on real processes, it killed and paused loaders, killed, paused and wiped storage nodes, and woke seven paused loaders after deletes. No loaded key read as absent, and no deleted key came back.
+It did not run shares, a recovery during a load, TLS or release 0.4.1. By reading, it found the given-up tablet above, and that a loader must now reach every storage node, which the manual did not ask of it before.
