@@ -1,7 +1,7 @@
 import { type Key, toBytes, type Version } from "./answers.js";
 import type { Batch, Condition } from "./batch.js";
 import { ReadError } from "./errors.js";
-import { exchange, type Redis, Watchdog } from "./exchange.js";
+import { detailsOf, exchange, type Redis, Watchdog } from "./exchange.js";
 import { type Answers, type Clause, distinct, Reader } from "./reader.js";
 import { CLAUSES_IN_A_COMMAND, readInSteps } from "./snapshot.js";
 
@@ -60,7 +60,8 @@ export class Client extends Reader {
   protected async answer(clauses: Clause[]): Promise<Answers> {
     const asked = distinct(clauses);
     if (asked.length > CLAUSES_IN_A_COMMAND) {
-      throw new ReadError(`too many keys; outside a snapshot the limit is ${CLAUSES_IN_A_COMMAND}`);
+      const limit = `outside a snapshot the limit is ${CLAUSES_IN_A_COMMAND}`;
+      throw new ReadError(`too many keys; ${limit}`, { reason: "invalid" });
     }
     const command = ["RF.READ", ...asked.flatMap(({ words }) => words)];
     const answers = asked.length > 0 ? await this.#read(command, this.#timeout) : [];
@@ -69,11 +70,11 @@ export class Client extends Reader {
 
   async #read(words: Key[], timeout: number): Promise<unknown[]> {
     if (timeout <= 0) {
-      throw new ReadError("the snapshot's time is up");
+      throw new ReadError("the snapshot's time is up", { reason: "timeout" });
     }
     const result = await exchange(this.#redis, words, timeout);
     if ("cause" in result) {
-      throw new ReadError(result.cause.message, { cause: result.cause });
+      throw new ReadError(result.cause.message, detailsOf(result.cause));
     }
     return result.reply as unknown[];
   }
@@ -81,7 +82,7 @@ export class Client extends Reader {
   async #write(words: Key[]): Promise<string> {
     const result = await exchange(this.#redis, words.map(toBytes), this.#timeout);
     if ("cause" in result) {
-      throw new result.outcome(result.cause.message, { cause: result.cause });
+      throw new result.outcome(result.cause.message, detailsOf(result.cause));
     }
     return String(result.reply);
   }

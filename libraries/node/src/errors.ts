@@ -1,6 +1,15 @@
+/** Why a call failed. Whether a write was applied is told by the error's class, never by this. */
+export type Reason = "invalid" | "denied" | "conflict" | "timeout" | "unavailable";
+
 /** Any failed read or write. */
 export class RangefenceError extends Error {
   override readonly name: string = this.constructor.name;
+  readonly reason: Reason;
+
+  constructor(message?: string, options?: ErrorOptions & { reason?: Reason }) {
+    super(message, options);
+    this.reason = options?.reason ?? "unavailable";
+  }
 }
 
 /** There is no fresh answer. Deny access, or try again. */

@@ -2,7 +2,13 @@ import { errorMonitor } from "node:events";
 import { ClientOfflineError, ErrorReply, RESP_TYPES, TimeoutError, TimeoutReadError } from "redis";
 import type { Key } from "./answers.js";
 import { diallingWith } from "./dials.js";
-import { ConflictError, RefusedError, UnknownOutcomeError, type WriteError } from "./errors.js";
+import {
+  ConflictError,
+  type Reason,
+  RefusedError,
+  UnknownOutcomeError,
+  type WriteError,
+} from "./errors.js";
 
 /** What `createClient` of node-redis makes. */
 export interface Connection {
@@ -91,6 +97,18 @@ function outcomeOf(cause: unknown, connection: Connection): typeof WriteError {
   }
   // The error of a handshake also rejects the commands that were sent behind it.
   return connection.isReady ? RefusedError : UnknownOutcomeError;
+}
+
+const REASONS: [RegExp, Reason][] = [
+  [/ \(unavailable\)$|^ERR max number of clients/, "unavailable"],
+  [/ \(denied\)$|^(NOAUTH|NOPERM|WRONGPASS) /, "denied"],
+  [/ \(invalid\)$|^(ERR|CROSSSLOT) /, "invalid"],
+  [/^CONFLICT /, "conflict"],
+];
+
+export function detailsOf(cause: Error): { cause: Error; reason: Reason } {
+  const named = cause instanceof ErrorReply && REASONS.find(([text]) => text.test(cause.message));
+  return { cause, reason: named ? named[1] : isTimeout(cause) ? "timeout" : "unavailable" };
 }
 
 function isTimeout(cause: unknown): boolean {

@@ -40,7 +40,7 @@ export class Rejections {
   /** What the snapshot itself rejects with. Its caller must handle that like any rejection. */
   static forCaller(error: unknown): unknown {
     if (error instanceof ReadError && errors.get(error)) {
-      return new ReadError(error.message, { cause: error.cause });
+      return new ReadError(error.message, { cause: error.cause, reason: error.reason });
     } else if (error instanceof Error) {
       errors.set(error, null);
     }

@@ -84,7 +84,9 @@ class Snapshot extends Reader {
       }
     }
     if (this.#changed) {
-      throw new ReadError("a key of the snapshot has changed; the read starts again");
+      throw new ReadError("a key of the snapshot has changed; the read starts again", {
+        reason: "conflict",
+      });
     }
     return this.known;
   }

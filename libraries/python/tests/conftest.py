@@ -18,6 +18,7 @@ class Relay(socketserver.ThreadingTCPServer):
     daemon_threads = True
     lose_reply_to: bytes | None = None
     lost = 0
+    sent = b""
 
 
 class Connection(socketserver.BaseRequestHandler):
@@ -33,6 +34,8 @@ class Connection(socketserver.BaseRequestHandler):
                 if self.server.lose_reply_to and self.server.lose_reply_to in data:
                     doomed, self.server.lose_reply_to = True, None
                     self.server.lost += 1
+                if source is not gateway:
+                    self.server.sent += data
                 (self.request if source is gateway else gateway).sendall(data)
 
 

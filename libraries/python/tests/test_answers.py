@@ -21,7 +21,7 @@ def test_a_fronted_key_with_no_rows_is_absent_through_a_gateway_of_the_last_rele
     monkeypatch: pytest.MonkeyPatch, value: bytes, version: int, shown: bytes | None
 ) -> None:
     client = Client(redis.Redis())
-    monkeypatch.setattr(client, "_read", lambda _: [[value, b"%d" % version]])
+    monkeypatch.setattr("rangefence._client.exchange", lambda *_, **__: [[value, b"%d" % version]])
     entry = client.get("key")
     assert (entry.value, bool(entry)) == (shown, shown is not None)
 

@@ -1,5 +1,6 @@
 """Keys, and what reads find."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any, NewType
 
@@ -8,6 +9,12 @@ Key = str | bytes
 
 Version = NewType("Version", str)
 """Names one state of a key, with a value or without. Every write of the key ends it for good."""
+
+Clause = tuple[bytes, bytes]
+"""One thing to read: GET, LIST or VALUES, and a key or prefix."""
+
+Answers = dict[Clause, Any]
+"""A value and its version for each GET, and a Listing for each other clause. None can change."""
 
 _FRONTED_VERSIONS = range(0b11100 << 58, 0b11110 << 58)
 
@@ -35,10 +42,10 @@ class Entry:
         return self.value is not None
 
 
-def entry_of(value: bytes | None, version: bytes) -> Entry:
+def _state_of(value: bytes | None, version: bytes) -> tuple[bytes | None, Version]:
     """A gateway of 0.4.1 still gives a fronted key with no rows the value []."""
     no_rows = value == b"[]" and int(version) in _FRONTED_VERSIONS
-    return Entry(None if no_rows else value, Version(version.decode()))
+    return None if no_rows else value, Version(version.decode())
 
 
 class Listing:
@@ -78,7 +85,7 @@ class Listing:
         if self._versions is None or self._values is None:
             raise ValueError("this listing has only keys: read it with values=True")
         return {
-            to_text(key): entry_of(value, version)
+            to_text(key): Entry(*_state_of(value, version))
             for key, value, version in zip(self._keys, self._values, self._versions, strict=True)
         }
 
@@ -87,3 +94,25 @@ class Listing:
 
     def __repr__(self) -> str:
         return f"<Listing of {len(self)} keys under {self.prefix!r}>"
+
+
+def clauses_of(
+    keys: Iterable[Key], prefixes: Iterable[Key], values: bool
+) -> tuple[list[Clause], list[Clause]]:
+    if isinstance(keys, (str, bytes)) or isinstance(prefixes, (str, bytes)):
+        raise TypeError("expected several keys or prefixes, such as a list, not a single one")
+    kind = b"VALUES" if values else b"LIST"
+    return [(b"GET", to_bytes(key)) for key in keys], [(kind, to_bytes(it)) for it in prefixes]
+
+
+def results_of(
+    gets: list[Clause], lists: list[Clause], answers: Answers
+) -> tuple[list[Entry], list[Listing]]:
+    return [Entry(*answers[clause]) for clause in gets], [answers[clause] for clause in lists]
+
+
+def answers_of(clauses: Iterable[Clause], replies: list[Any]) -> Answers:
+    return {
+        clause: _state_of(*reply) if clause[0] == b"GET" else Listing(clause[1], reply)
+        for clause, reply in zip(clauses, replies, strict=True)
+    }

@@ -1,17 +1,18 @@
-"""Sends reads and writes to the gateway."""
+"""Sends reads and writes to the gateway, and waits for their replies."""
 
 import builtins
 from collections.abc import Callable
-from itertools import chain
-from typing import Any, TypeVar
+from typing import TypeVar, cast
 
 from redis import Redis
+from redis.asyncio import Redis as AsyncRedis
 
-from rangefence._answers import Key, Version, to_bytes
+from rangefence._answers import Answers, Clause, Key, Version
 from rangefence._batch import Batch
 from rangefence._connections import connections_of, exchange
-from rangefence._errors import ReadError
-from rangefence._reads import CLAUSES_IN_A_COMMAND, Answers, Clause, Reader, Snapshot, read_in_steps
+from rangefence._errors import RangefenceError
+from rangefence._protocol import Exchanges, Run, finished, read_at_once, write
+from rangefence._reads import Reader, Snapshot
 
 T = TypeVar("T")
 
@@ -24,6 +25,8 @@ class Client(Reader):
     """
 
     def __init__(self, redis: Redis) -> None:
+        if isinstance(redis, AsyncRedis):
+            raise TypeError("a redis.asyncio.Redis needs rangefence.asyncio.Client")
         self._redis = redis
 
     def snapshot(self, reader: Callable[[Snapshot], T], *, timeout: float = 5) -> T:
@@ -33,36 +36,50 @@ class Client(Reader):
         no other effect. No step begins after `timeout` seconds. A result that has yet to be
         computed, such as a coroutine or a generator, raises TypeError.
         """
-        return read_in_steps(self._read, reader, timeout)
+        run = Run.first(timeout)
+        while True:
+            view = Snapshot(run, self._exchange)
+            try:
+                result = reader(view)
+            except Exception:
+                if view._end():
+                    raise
+            else:
+                if view._end():
+                    return finished(result)
+            run = run.next()
 
     def put(self, key: Key, value: str | bytes, *, if_version: Version) -> Version:
         """Sets a key that still has the version that was read, and returns its new one."""
-        return Version(self._write(b"RF.CAS", key, if_version, value))
+        return self._write(b"RF.CAS", key, if_version, value)
 
     def delete(self, key: Key, *, if_version: Version) -> None:
         self._write(b"RF.CAD", key, if_version)
 
     def commit(self, batch: Batch) -> Version | None:
         """Returns the new version of the keys that it sets, or None if it only checks."""
-        reply = self._write(b"RF.BATCH", *batch._words)
-        return None if reply == "OK" else Version(reply)
+        version = self._write(b"RF.BATCH", *batch._words)
+        return None if version == "OK" else version
 
     def close(self) -> None:
         """Closes the connections that no call is using. A later call opens a new one."""
         connections_of(self._redis).close_idle()
 
-    def _answer(self, clauses: dict[Clause, None]) -> Answers:
-        if len(clauses) > CLAUSES_IN_A_COMMAND:
-            raise ReadError(
-                f"too many keys; outside a snapshot the limit is {CLAUSES_IN_A_COMMAND}"
-            )
-        answers = self._read([b"RF.READ", *chain(*clauses)]) if clauses else []
-        return dict(zip(clauses, answers, strict=True))
+    def _answer(self, clauses: builtins.list[Clause]) -> Answers:
+        return self._exchange(read_at_once(clauses))
 
-    def _read(self, words: builtins.list[bytes]) -> builtins.list[Any]:
-        reply: builtins.list[Any] = exchange(self._redis, words, writes=False)
-        return reply
+    def _write(self, *words: Key) -> Version:
+        return self._exchange(write(*words), writes=True)
 
-    def _write(self, *words: Key) -> str:
-        reply: bytes = exchange(self._redis, [to_bytes(word) for word in words], writes=True)
-        return reply.decode()
+    def _exchange(self, work: Exchanges[T], *, writes: bool = False) -> T:
+        try:
+            command = next(work)
+            while True:
+                try:
+                    reply = exchange(self._redis, command, writes=writes)
+                except RangefenceError as error:
+                    command = work.throw(error)
+                else:
+                    command = work.send(reply)
+        except StopIteration as done:
+            return cast(T, done.value)

@@ -13,11 +13,9 @@ from weakref import WeakSet
 
 from redis import ConnectionPool, Redis
 from redis.connection import Connection
-from redis.exceptions import AuthenticationError, MaxConnectionsError, RedisError, ResponseError
+from redis.exceptions import MaxConnectionsError, RedisError, ResponseError
 
-from rangefence._errors import ConflictError, ReadError, RefusedError, UnknownOutcomeError
-
-BY_FIRST_WORD = {"CONFLICT": ConflictError, "UNKNOWN": UnknownOutcomeError}
+from rangefence._failures import checked, failure_of
 
 
 class Turn:
@@ -88,20 +86,13 @@ def exchange(redis: Redis, command: list[bytes], *, writes: bool) -> Any:  # noq
     except RedisError as error:
         if connection is not None:
             connections.close_idle()  # Or each would cost a timeout, if their gateway is frozen.
-        if not writes:
-            raise ReadError(str(error)) from error
-        if connection is None or isinstance(error, AuthenticationError):
-            raise RefusedError(str(error)) from error
-        raise UnknownOutcomeError(str(error)) from error
+        raise failure_of(error, writes=writes, sent=connection is not None) from error
     finally:
         if turn is not None:
             connections.free_turns.put(turn)
         if connection is not None:
             connection.disconnect()
-    if isinstance(reply, ResponseError):
-        outcome = BY_FIRST_WORD.get(str(reply).partition(" ")[0], RefusedError)
-        raise (outcome if writes else ReadError)(str(reply))
-    return reply
+    return checked(reply, writes=writes)
 
 
 def _ask(connection: Connection, command: list[bytes]) -> object:

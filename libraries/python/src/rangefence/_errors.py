@@ -1,8 +1,16 @@
 """Why a call failed. A write has three ways not to commit, and each has a class."""
 
+from typing import Literal
+
+Reason = Literal["invalid", "denied", "conflict", "timeout", "unavailable"]
+
 
 class RangefenceError(Exception):
-    """Any failed read or write."""
+    """Any failed read or write. Whether a write was applied is told by the class, not the reason."""
+
+    def __init__(self, message: str = "", reason: Reason = "unavailable") -> None:
+        super().__init__(message)
+        self.reason = reason
 
 
 class ReadError(RangefenceError):

@@ -76,7 +76,7 @@ sealed interface DataCommand {
   /** Cache servers of 0.4.0 do not refuse these keys to a gateway. */
   static void requireWritable(Key key) {
     if (GatewayKeys.include(key)) {
-      throw new BadCommand(Failures.refused("the cluster keeps this key's tag for itself").text());
+      throw new BadCommand(Failures.invalid("the cluster keeps this key's tag for itself").text());
     }
   }
 

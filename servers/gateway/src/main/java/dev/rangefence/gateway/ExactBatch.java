@@ -110,7 +110,7 @@ final class ExactBatch {
       case BatchOutcome.Committed done ->
           writes ? DataCommands.versionOf(done.version()) : Resp.Status.OK;
       case BatchOutcome.Conflict conflict -> conflict(conflict.key(), conflict.current());
-      case BatchOutcome.Refused refused -> Failures.refused(refused.detail());
+      case BatchOutcome.Refused refused -> Failures.refused(refused.reason(), refused.detail());
       case BatchOutcome.Unknown unknown -> Failures.unknown(unknown.detail());
     };
   }

@@ -117,7 +117,7 @@ class CommandReaderTest {
     String longKey = "k".repeat(Limits.MAX_KEY_BYTES + 1);
 
     assertThat(rig.ask("SET k " + "v".repeat(Limits.MAX_VALUE_BYTES + 1), "SET " + longKey + " v"))
-        .matches("(-REFUSED [^|]+the limit is \\d+\\|){2}");
+        .matches("(-REFUSED [^|]+the limit is \\d+ \\(invalid\\)\\|){2}");
     assertThat(rig.ask("GET " + longKey, "MGET" + " k".repeat(1025)))
         .matches("(-ERR [^|]+the limit is \\d+\\|){2}");
     assertThat(rig.ask("SET k " + "v".repeat(Limits.MAX_VALUE_BYTES), "EXISTS" + " k".repeat(1024)))
