@@ -24,7 +24,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,6 +39,7 @@ import picocli.CommandLine.Spec;
 public final class GroupsCommand implements Callable<Integer> {
   private static final int HOT_USERS = 200;
   private static final int HOT_TABLES = 500;
+  private static final int CROWD = 16;
   private static final int MAX_CALLERS = 64;
   private static final int MAX_USERS = 1_000_000;
 
@@ -101,8 +101,15 @@ public final class GroupsCommand implements Callable<Integer> {
   @Option(
       names = "--python",
       paramLabel = "PROGRAM",
-      description = "Time the hot check from this Python too. It needs rangefence and psycopg2.")
+      description =
+          "Time the hot check from this Python too. It needs rangefence, psycopg2 and asyncpg.")
   @Nullable String python;
+
+  @Option(
+      names = "--node",
+      paramLabel = "PROGRAM",
+      description = "Time the hot check from this Node too. It needs rangefence, redis and pg.")
+  @Nullable String node;
 
   @Option(names = "--json", description = "Print JSON instead of the table.")
   boolean json;
@@ -116,12 +123,20 @@ public final class GroupsCommand implements Callable<Integer> {
     require(tables >= 1 && tables <= MAX_TABLES, "--tables must be from 1 to 130,000");
     require(callers >= 1 && callers <= MAX_CALLERS, "--callers must be from 1 to 64");
     require(runs >= 1 && copyMib >= 0, "--runs must be at least 1, and --copy-mib at least 0");
-    require(python == null || LocalPostgres.available(), "--python needs PostgreSQL");
+    Map<String, String> programs = new LinkedHashMap<>();
+    if (python != null) {
+      programs.put("python", python);
+      programs.put("asyncio", python);
+    }
+    if (node != null) {
+      programs.put("node", node);
+    }
+    require(programs.isEmpty() || LocalPostgres.available(), "--python and --node need PostgreSQL");
     Realm realm = new Realm(users, tables, ThreadLocalRandom.current().nextLong());
     List<Row> rows = new ArrayList<>();
     try (LocalCluster cluster =
             LocalCluster.temporary(
-                ClusterSpec.defaults().withCount(Role.GATEWAY, python == null ? 0 : 1));
+                ClusterSpec.defaults().withCount(Role.GATEWAY, programs.isEmpty() ? 0 : 1));
         RangefenceClient copying =
             cluster.clientBuilder().copyMemoryBytes((long) copyMib << 20).build();
         RangefenceClient bare = cluster.clientBuilder().copies(Copies.NONE).build();
@@ -150,9 +165,9 @@ public final class GroupsCommand implements Callable<Integer> {
         progress().println("measuring " + part);
         rows.addAll(measure(part, realm, systems));
       }
-      if (python != null && sql != null) {
-        progress().println("measuring from Python");
-        rows.addAll(fromPython(cluster, sql, realm).run(python));
+      if (!programs.isEmpty() && sql != null) {
+        String gateway = "redis://" + cluster.nodes(Role.GATEWAY).getFirst().address();
+        rows.addAll(fromScripts(programs, gateway, keys, sql, realm));
       }
       // Last, since the sharder answers this load with moves, which end the other client's leases.
       for (Part part : parts) {
@@ -163,16 +178,55 @@ public final class GroupsCommand implements Callable<Integer> {
     return rows.stream().anyMatch(row -> row.wrongAnswers() > 0) ? 1 : 0;
   }
 
-  private FromPython fromPython(LocalCluster cluster, CatalogsInSql sql, Realm realm) {
-    return FromPython.of(
-        cluster.nodes(Role.GATEWAY).getFirst().address(),
-        sql,
-        IntStream.range(0, HOT_TABLES)
-            .mapToObj(i -> realm.question(i % Math.min(users, HOT_USERS), i % tables))
-            .toList(),
-        IntStream.rangeClosed(0, runs)
-            .mapToObj(run -> (run == 0 ? warmUp : duration).toMillis() / 1e3)
-            .toList());
+  /** Each language has one caller, then {@link #CROWD} in one process, then as many processes. */
+  private List<Row> fromScripts(
+      Map<String, String> programs, String gateway, Catalogs keys, CatalogsInSql sql, Realm realm)
+      throws IOException {
+    record Shape(String name, int processes, int callers) {}
+    List<Shape> shapes =
+        List.of(
+            new Shape("", 1, 1),
+            new Shape(", " + CROWD + " callers", 1, CROWD),
+            new Shape(", " + CROWD + " processes", CROWD, 1));
+    Scripts.HotSet hot = Scripts.HotSet.of(realm, HOT_USERS, HOT_TABLES);
+    List<Row> rows = new ArrayList<>();
+    for (Shape shape : shapes) {
+      for (Map.Entry<String, String> each : programs.entrySet()) {
+        String name = each.getKey() + shape.name;
+        progress().println("measuring from " + name);
+        Scripts.Setup setup =
+            new Scripts.Setup(
+                each.getKey(),
+                shape.callers,
+                gateway,
+                sql.url(),
+                CatalogsInSql.LOAD,
+                hot.users(),
+                hot.tables());
+        try (Scripts scripts = new Scripts(each.getValue(), setup, shape.processes)) {
+          if (rows.isEmpty()) {
+            List<Figures> first = List.of(scripts.run(false, duration, keys));
+            rows.add(new Row(Part.HOT, name + ", cold gateway", first, scripts.wrongAnswers()));
+            scripts.run(false, warmUp, keys);
+          }
+          rows.addAll(inTurns(scripts, name, keys, sql));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private List<Row> inTurns(Scripts scripts, String name, Catalogs keys, Catalogs sql)
+      throws IOException {
+    List<Figures> byKeys = new ArrayList<>();
+    List<Figures> bySql = new ArrayList<>();
+    for (int run = 0; run <= runs; run++) {
+      byKeys.add(scripts.run(false, duration, keys));
+      bySql.add(scripts.run(true, duration, sql));
+    }
+    return List.of(
+        new Row(Part.HOT, name, byKeys.subList(1, runs + 1), scripts.wrongAnswers()),
+        new Row(Part.HOT, name + ", sql", bySql.subList(1, runs + 1), scripts.wrongAnswers()));
   }
 
   /** Each system's first run only warms it up. */
@@ -209,7 +263,7 @@ public final class GroupsCommand implements Callable<Integer> {
               .writeValueAsString(Map.of("rows", rows)));
       return;
     }
-    String line = "%-8s %-11s %24s %24s %24s %11s %6s%n";
+    String line = "%-8s %-26s %24s %24s %24s %11s %6s%n";
     out.printf(line, "part", "system", "p50 µs", "p99 µs", "per core-second", "answers", "wrong");
     for (Row row : rows) {
       out.printf(

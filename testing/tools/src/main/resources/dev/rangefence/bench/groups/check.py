@@ -1,87 +1,148 @@
-"""The hot check from Python, beside its SQL. It takes one JSON argument, and prints rows."""
+"""The check from Python, and its SQL. Its input is a setup and then orders, a line of JSON each."""
 
+import asyncio
 import json
 import random
 import statistics
 import sys
 import time
+from collections.abc import Awaitable, Callable, Generator
+from concurrent.futures import ThreadPoolExecutor
 
+import asyncpg
 import psycopg2
+import rangefence
+import rangefence.asyncio
 import redis
-from rangefence import Client, Reader
+import redis.asyncio
 
 Question = tuple[int, str, str, str]
+Answer = str | None
+setup = json.loads(input())
+DATABASE = setup["database"].removeprefix("jdbc:")
+SQL = setup["sql"].replace("?", "${}").format(1, 2, 3, 4)
 
 
-def load(view: Reader, question: Question) -> str | None:
-    """Each round trip goes one name down the path, and one level up the groups."""
+def steps(question: Question) -> Generator[tuple[list[str], list[str]], tuple, Answer]:
+    """Each step goes one name down the path, and one level up the groups."""
     user, *names = question
-    principals = level = {str(user)}
+    level = {str(user)}
+    principals, path, tag = set(level), ["0"], "{c0}"
+    properties, grantees = None, set()
+    while level or properties is None:
+        keys, grants = [], []
+        if len(path) <= len(names):
+            keys = [f"{tag}/name/{path[-1]}/{names[len(path) - 1]}"]
+        elif properties is None:
+            keys, grants = [f"{tag}/ent/{path[-1]}"], [f"{tag}/grant/{it}/" for it in path[1:]]
+        entries, listings = yield keys, grants + [f"{{p{it}}}/in/" for it in level]
+        if grants:
+            properties = entries[0].value.decode()
+            grantees = {name for it in listings[: len(grants)] for name in it.names}
+        elif keys:
+            path.append(entries[0].value.decode())
+            tag = f"{{c{path[1]}}}"
+        level = {name for it in listings[len(grants) :] for name in it.names} - principals
+        principals |= level
+    return None if principals.isdisjoint(grantees) else properties
 
-    def step(keys: list[str], prefixes: list[str]) -> tuple[list[str], set[str]]:
-        nonlocal principals, level
-        entries, listings = view.read(keys, prefixes + [f"{{p{it}}}/in/" for it in level])
-        level = {name for it in listings[len(prefixes) :] for name in it.names} - principals
-        principals = principals | level
-        listed = {name for it in listings[: len(prefixes)] for name in it.names}
-        return [entry.value.decode() for entry in entries], listed
 
-    path, tag = ["0"], "{c0}"
-    for name in names:
-        path += step([f"{tag}/name/{path[-1]}/{name}"], [])[0]
-        tag = f"{{c{path[1]}}}"
-    grants = [f"{tag}/grant/{securable}/" for securable in path[1:]]
-    [properties], grantees = step([f"{tag}/ent/{path[-1]}"], grants)
-    while level:
-        step([], [])
-    return properties if principals & grantees else None
+def load(view: rangefence.Reader, question: Question) -> Answer:
+    walk, found = steps(question), None
+    try:
+        while True:
+            found = view.read(*walk.send(found))
+    except StopIteration as done:
+        return done.value
 
 
-def main(setup: dict) -> None:
-    client = Client(redis.Redis.from_url("redis://" + setup["gateway"]))
-    database = psycopg2.connect(setup["database"].removeprefix("jdbc:"))
-    database.autocommit = True
-    cursor = database.cursor()
-    cursor.execute("prepare load as " + setup["sql"].replace("?", "${}").format(1, 2, 3, 4))
+async def load_later(view: rangefence.asyncio.Reader, question: Question) -> Answer:
+    walk, found = steps(question), None
+    try:
+        while True:
+            found = await view.read(*walk.send(found))
+    except StopIteration as done:
+        return done.value
 
-    def by_keys(question: Question) -> str | None:
+
+class Timing:
+    def __init__(self, seconds: float) -> None:
+        self.end = time.perf_counter() + seconds
+        self.micros: list[float] = []
+        self.wrong = 0
+
+    def questions(self) -> Generator[Question | None, Answer, None]:
+        """Is sent the answer to each question, and times and checks it."""
+        while len(self.micros) < 2 or time.perf_counter() < self.end:
+            user, table = random.choice(setup["users"]), random.choice(setup["tables"])
+            began = time.perf_counter()
+            answer = yield user["id"], *table["path"]
+            self.micros.append((time.perf_counter() - began) * 1e6)
+            allowed = user["allowed"][table["index"]] == "1"
+            self.wrong += answer != (table["properties"] if allowed else None)
+        yield None
+
+    def call(self, ask: Callable[[Question], Answer]) -> None:
+        questions, answer = self.questions(), None
+        while question := questions.send(answer):
+            answer = ask(question)
+
+    async def call_later(self, ask: Callable[[Question], Awaitable[Answer]]) -> None:
+        questions, answer = self.questions(), None
+        while question := questions.send(answer):
+            answer = await ask(question)
+
+    def report(self) -> None:
+        cuts = statistics.quantiles(self.micros, n=100, method="inclusive")
+        figures = {"p50Micros": cuts[49], "p99Micros": cuts[98], "answers": len(self.micros)}
+        print(json.dumps(figures | {"wrong": self.wrong}), flush=True)
+
+
+def blocking() -> None:
+    client = rangefence.Client(redis.Redis.from_url(setup["gateway"]))
+
+    def by_keys(question: Question) -> Answer:
         return client.snapshot(lambda view: load(view, question))
 
-    def by_sql(question: Question) -> str | None:
-        cursor.execute("execute load(%s, %s, %s, %s)", question)
-        return (cursor.fetchone() or [None])[0]
+    def connect() -> Callable[[Question], Answer]:
+        database = psycopg2.connect(DATABASE)
+        database.autocommit = True
+        cursor = database.cursor()
+        cursor.execute("prepare load as " + SQL)
 
-    runs: dict[str, list[dict]] = {"python": [], "python, sql": []}
-    wrong = 0
-    for seconds in setup["seconds"]:
-        asked: list[Question] = []
-        answers: list[str | None] = []
-        micros: dict[str, list[float]] = {name: [] for name in runs}
-        end = time.perf_counter() + seconds
-        while len(asked) < 2 or time.perf_counter() < end:
-            asked.append((random.choice(setup["users"]), *random.choice(setup["paths"])))
-            began = time.perf_counter()
-            answers.append(by_keys(asked[-1]))
-            micros["python"].append((time.perf_counter() - began) * 1e6)
-        for question, answer in zip(asked, answers, strict=True):
-            began = time.perf_counter()
-            wrong += by_sql(question) != answer
-            micros["python, sql"].append((time.perf_counter() - began) * 1e6)
-        for name, times in micros.items():
-            cuts = statistics.quantiles(times, n=100, method="inclusive")
-            runs[name].append(
-                {
-                    "p50Micros": cuts[49],
-                    "p99Micros": cuts[98],
-                    "perCoreSecond": "NaN",
-                    "answers": len(times),
-                }
-            )
-    rows = [
-        {"part": "HOT", "system": name, "runs": timed[1:], "wrongAnswers": wrong}
-        for name, timed in runs.items()
-    ]
-    json.dump(rows, sys.stdout)
+        def by_sql(question: Question) -> Answer:
+            cursor.execute("execute load(%s, %s, %s, %s)", question)
+            return (cursor.fetchone() or [None])[0]
+
+        return by_sql
+
+    by_sql = [connect() for _ in range(setup["callers"])]
+    with ThreadPoolExecutor(len(by_sql)) as threads:
+        for order in map(json.loads, sys.stdin):
+            timing = Timing(order["seconds"])
+            list(threads.map(timing.call, by_sql if order["sql"] else [by_keys] * len(by_sql)))
+            timing.report()
 
 
-main(json.loads(sys.argv[1]))
+async def in_tasks() -> None:
+    client = rangefence.asyncio.Client(redis.asyncio.Redis.from_url(setup["gateway"]))
+
+    def by_keys(question: Question) -> Awaitable[Answer]:
+        return client.snapshot(lambda view: load_later(view, question))
+
+    async def connect() -> Callable[[Question], Awaitable[Answer]]:
+        query = await (await asyncpg.connect(DATABASE)).prepare(SQL)
+        return lambda question: query.fetchval(*question)
+
+    by_sql = [await connect() for _ in range(setup["callers"])]
+    for order in map(json.loads, sys.stdin):
+        timing = Timing(order["seconds"])
+        askers = by_sql if order["sql"] else [by_keys] * len(by_sql)
+        await asyncio.gather(*map(timing.call_later, askers))
+        timing.report()
+
+
+if setup["language"] == "asyncio":
+    asyncio.run(in_tasks())
+else:
+    blocking()
