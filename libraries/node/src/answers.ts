@@ -18,16 +18,56 @@ function hasNoRows(value: Buffer | null, version: Version): boolean {
   return value?.length === 2 && BigInt(version) >> 59n === 0b1110n;
 }
 
-/** @internal `found` is not enumerable, so an entry equals a plain `{ value, version }`. */
-export function entryOf(given: Buffer | null, digits: Buffer): Entry {
-  const version = digits.toString();
-  const value = hasNoRows(given, version) ? null : given;
-  const found = value !== null;
-  return Object.defineProperty({ value, version, found }, "found", { enumerable: false });
+/** @internal What the gateway said of a key. If it is `shared`, callers get copies of its bytes. */
+export interface KeyAnswer {
+  readonly value: Buffer | null;
+  readonly version: Version;
+  readonly shared?: true;
 }
 
-/** @internal The digest, the keys, and their versions and values if those were asked for. */
-export type ListReply = [Buffer, Buffer[], Buffer[] | null, Buffer[] | null];
+/** @internal Likewise of a prefix. It has versions and values if those were asked for. */
+export interface ListAnswer {
+  readonly prefix: Key;
+  readonly digest: string;
+  readonly keys: Buffer[];
+  readonly states: KeyAnswer[] | null;
+  readonly shared?: true;
+  names?: string[];
+}
+
+/** @internal */
+export type Answer = KeyAnswer | ListAnswer;
+
+function keyAnswerOf(given: Buffer | null, digits: Buffer): KeyAnswer {
+  const version = digits.toString();
+  return { value: hasNoRows(given, version) ? null : given, version };
+}
+
+/** @internal Takes the gateway's reply to one clause. */
+export function answerOf({ kind, name }: { kind: string; name: Key }, reply: unknown): Answer {
+  if (kind === "GET") {
+    return keyAnswerOf(...(reply as [Buffer | null, Buffer]));
+  }
+  const [digest, keys, versions, values] = reply as [Buffer, Buffer[], Buffer[], Buffer[] | null];
+  const states = values?.map((value, i) => keyAnswerOf(value, versions[i])) ?? null;
+  return { prefix: name, digest: digest.toString(), keys, states };
+}
+
+/** @internal For two answers to one clause. Any two absences are the same. */
+export function isSame(one: Answer, other: Answer): boolean {
+  if ("digest" in one || "digest" in other) {
+    return (one as ListAnswer).digest === (other as ListAnswer).digest;
+  } else if (one.value === null || other.value === null) {
+    return one.value === other.value;
+  }
+  return one.version === other.version && one.value.equals(other.value);
+}
+
+/** @internal `found` is not enumerable, so an entry equals a plain `{ value, version }`. */
+export function entryOf({ value, version, shared }: KeyAnswer): Entry {
+  const entry = { value: shared && value ? Buffer.from(value) : value, version };
+  return Object.defineProperty(entry, "found", { value: value !== null }) as Entry;
+}
 
 /** @internal */
 export function toBytes(text: Key): Buffer {
@@ -44,23 +84,29 @@ export function toBytes(text: Key): Buffer {
 
 /** All keys under a prefix, in the order of their bytes. */
 export class Listing {
-  readonly prefix: Buffer;
-
   /** Stands for these keys and their versions. */
   readonly digest: string;
 
-  /** The keys as bytes, for those that are not UTF-8. */
-  readonly rawKeys: readonly Buffer[];
-
-  readonly #reply: ListReply;
+  readonly #answer: ListAnswer;
 
   /** @internal */
-  constructor(prefix: Buffer, reply: ListReply) {
-    this.prefix = prefix;
-    this.digest = reply[0].toString();
-    this.rawKeys = reply[1];
-    this.#reply = reply;
+  constructor(answer: ListAnswer) {
+    this.digest = answer.digest;
+    this.#answer = answer;
   }
+
+  get prefix(): Buffer {
+    return Buffer.from(toBytes(this.#answer.prefix));
+  }
+
+  /** The keys as bytes, for those that are not UTF-8. */
+  get rawKeys(): readonly Buffer[] {
+    const { keys, shared } = this.#answer;
+    this.#rawKeys ??= shared ? keys.map((key) => Buffer.from(key)) : keys;
+    return this.#rawKeys;
+  }
+
+  #rawKeys: Buffer[] | undefined;
 
   /** Throws a TypeError if a key is not UTF-8. So do `names` and `entries`. */
   get keys(): string[] {
@@ -69,22 +115,21 @@ export class Listing {
 
   /** The keys without the prefix. */
   get names(): string[] {
-    return this.#textsFrom(this.prefix.length);
+    this.#answer.names ??= this.#textsFrom(Buffer.byteLength(this.#answer.prefix));
+    return this.#answer.names.slice();
   }
 
   /** Each key's value and version, if the listing was read with values. */
   get entries(): Map<string, Entry> {
-    const [, , versions, values] = this.#reply;
-    if (versions === null || values === null) {
+    const { states } = this.#answer;
+    if (states === null) {
       throw new TypeError("this listing has only keys: read it with { values: true }");
     }
-    return new Map(
-      this.keys.map((key, i) => [key, entryOf(values[i], versions[i])]),
-    );
+    return new Map(this.keys.map((key, i) => [key, entryOf(states[i])]));
   }
 
   #textsFrom(start: number): string[] {
-    return this.rawKeys.map((key) => UTF_8.decode(key.subarray(start)));
+    return this.#answer.keys.map((key) => UTF_8.decode(key.subarray(start)));
   }
 }
 

@@ -1,9 +1,18 @@
-import { type Key, toBytes, type Version } from "./answers.js";
+import { answerOf, type Key, toBytes, type Version } from "./answers.js";
 import type { Batch, Condition } from "./batch.js";
-import { ReadError } from "./errors.js";
+import { Copies, DEFAULT_MEMORY } from "./copies.js";
+import { ConflictError, ReadError } from "./errors.js";
 import { detailsOf, exchange, type Redis, Watchdog } from "./exchange.js";
-import { type Answers, type Clause, distinct, Reader } from "./reader.js";
+import { type Answers, type Clause, distinct, Reader, wordsOf } from "./reader.js";
 import { CLAUSES_IN_A_COMMAND, readInSteps } from "./snapshot.js";
+
+export interface ClientOptions {
+  /** Limits each call, in milliseconds. A pool has its own limit for a connection. */
+  readonly timeout?: number;
+
+  /** The bytes of copies to keep if the gateway is on this host. They are as fresh as it is. */
+  readonly copyMemory?: number;
+}
 
 /**
  * The address, TLS and login are those of `redis`.
@@ -14,9 +23,9 @@ import { CLAUSES_IN_A_COMMAND, readInSteps } from "./snapshot.js";
 export class Client extends Reader {
   readonly #redis: Redis;
   readonly #timeout: number;
+  readonly #copies: Copies;
 
-  /** `timeout` limits each call, in milliseconds. A pool has its own limit for a connection. */
-  constructor(redis: Redis, { timeout = 5000 }: { timeout?: number } = {}) {
+  constructor(redis: Redis, { timeout = 5000, copyMemory = DEFAULT_MEMORY }: ClientOptions = {}) {
     super();
     if (!(timeout > 0 && Number.isFinite(timeout))) {
       throw new RangeError("the timeout must be a positive number of milliseconds");
@@ -30,6 +39,7 @@ export class Client extends Reader {
     }
     this.#redis = redis;
     this.#timeout = timeout;
+    this.#copies = Copies.of(redis, copyMemory);
   }
 
   /**
@@ -38,7 +48,8 @@ export class Client extends Reader {
    */
   snapshot<T>(reader: (view: Reader) => Promise<T>): Promise<T> {
     const deadline = performance.now() + this.#timeout;
-    return readInSteps((words) => this.#read(words, deadline - performance.now()), reader);
+    const send = (words: Key[]): Promise<unknown> => this.#read(words, deadline - performance.now());
+    return readInSteps(this.#copies, send, reader);
   }
 
   /** Sets a key that still has the version that was read, and gives its new one. */
@@ -57,14 +68,24 @@ export class Client extends Reader {
   }
 
   /** @internal */
-  protected async answer(clauses: Clause[]): Promise<Answers> {
+  protected answer(clauses: Clause[]): Answers | Promise<Answers> {
+    const local = clauses.length <= CLAUSES_IN_A_COMMAND && this.#copies.findAll(clauses);
+    return local || this.#ask(clauses);
+  }
+
+  async #ask(clauses: Clause[]): Promise<Answers> {
     const asked = distinct(clauses);
     if (asked.length > CLAUSES_IN_A_COMMAND) {
       const limit = `outside a snapshot the limit is ${CLAUSES_IN_A_COMMAND}`;
       throw new ReadError(`too many keys; ${limit}`, { reason: "invalid" });
     }
-    const command = ["RF.READ", ...asked.flatMap(({ words }) => words)];
-    const answers = asked.length > 0 ? await this.#read(command, this.#timeout) : [];
+    if (asked.length === 0) {
+      return new Map();
+    }
+    const send = (words: Key[]): Promise<unknown> => this.#read(words, this.#timeout);
+    const { reply, keep } = await this.#copies.ask(send, "RF.READ", wordsOf(asked));
+    const answers = asked.map((clause, i) => answerOf(clause, (reply as unknown[])[i]));
+    keep(asked, answers);
     return new Map(asked.map(({ id }, i) => [id, answers[i]]));
   }
 
@@ -82,6 +103,9 @@ export class Client extends Reader {
   async #write(words: Key[]): Promise<string> {
     const result = await exchange(this.#redis, words.map(toBytes), this.#timeout);
     if ("cause" in result) {
+      if (result.outcome === ConflictError) {
+        this.#copies.forget(words); // The version of a missing key can end with no write, or recall.
+      }
       throw new result.outcome(result.cause.message, detailsOf(result.cause));
     }
     return String(result.reply);

@@ -1,4 +1,14 @@
-import { type Entry, entryOf, type Key, Listing, type ListReply, toBytes } from "./answers.js";
+import { isUtf8 } from "node:buffer";
+import {
+  type Answer,
+  type Entry,
+  entryOf,
+  type Key,
+  type KeyAnswer,
+  type ListAnswer,
+  Listing,
+  toBytes,
+} from "./answers.js";
 
 export interface ListOptions {
   /** Whether to read the keys' values and versions too. */
@@ -8,24 +18,41 @@ export interface ListOptions {
 /** @internal One thing to read. Equal clauses have the same id. */
 export interface Clause {
   readonly id: string;
-  readonly words: [string, Buffer];
+  readonly kind: Kind;
+  readonly name: Key;
+}
+
+/** @internal */
+export type Kind = "GET" | "LIST" | "VALUES";
+
+/** @internal */
+export function wordsOf(clauses: Clause[]): Key[] {
+  return clauses.flatMap(({ kind, name }) => [kind, name]);
+}
+
+/** @internal Text stays text, since a read that copies answer needs no bytes. */
+export function clauseOf(kind: Kind, name: Key): Clause {
+  if (typeof name === "string" && name.isWellFormed()) {
+    return { id: `${kind} ${name}`, kind, name };
+  }
+  const bytes = Buffer.from(toBytes(name)); // The caller may change its own.
+  const text = isUtf8(bytes) ? ` ${bytes}` : `:${bytes.toString("latin1")}`;
+  return { id: kind + text, kind, name: bytes };
 }
 
 /** @internal The gateway's answer to each clause, by its id. */
-export type Answers = Map<string, unknown>;
+export type Answers = Map<string, Answer>;
 
 /** @internal */
 export function distinct(clauses: Clause[]): Clause[] {
   return [...new Map(clauses.map((clause) => [clause.id, clause])).values()];
 }
 
-function clausesOf(kind: string, names: Iterable<Key>): Clause[] {
+function clausesOf(kind: Kind, names: Iterable<Key>): Clause[] {
   if (typeof names === "string" || Buffer.isBuffer(names)) {
     throw new TypeError("expected several keys or prefixes, such as an array, not a single one");
   }
-  return [...names]
-    .map(toBytes)
-    .map((name) => ({ id: `${kind} ${name.toString("latin1")}`, words: [kind, name] }));
+  return [...names].map((name) => clauseOf(kind, name));
 }
 
 /** A client or a snapshot. All that one call returns is as of one instant. */
@@ -37,10 +64,7 @@ export abstract class Reader {
   async getAll(keys: Iterable<Key>): Promise<Entry[]> {
     const clauses = clausesOf("GET", keys);
     const found = await this.answer(clauses);
-    return clauses.map(({ id }) => {
-      const [value, version] = found.get(id) as [Buffer | null, Buffer];
-      return entryOf(value, version);
-    });
+    return clauses.map(({ id }) => entryOf(found.get(id) as KeyAnswer));
   }
 
   /** Lists all keys under a prefix, which must hold a whole {tag}. */
@@ -51,9 +75,9 @@ export abstract class Reader {
   async listAll(prefixes: Iterable<Key>, options?: ListOptions): Promise<Listing[]> {
     const clauses = clausesOf(options?.values ? "VALUES" : "LIST", prefixes);
     const found = await this.answer(clauses);
-    return clauses.map(({ id, words }) => new Listing(words[1], found.get(id) as ListReply));
+    return clauses.map(({ id }) => new Listing(found.get(id) as ListAnswer));
   }
 
   /** @internal */
-  protected abstract answer(clauses: Clause[]): Promise<Answers>;
+  protected abstract answer(clauses: Clause[]): Answers | Promise<Answers>;
 }

@@ -1,9 +1,8 @@
-import type { Entry, Key, Listing } from "./answers.js";
+import { type Answer, answerOf, type Entry, isSame, type Key, type Listing } from "./answers.js";
+import type { Copies, Send, Sight } from "./copies.js";
 import { ReadError } from "./errors.js";
-import { type Answers, type Clause, distinct, type ListOptions, Reader } from "./reader.js";
+import { type Answers, type Clause, distinct, type ListOptions, Reader, wordsOf } from "./reader.js";
 import { Rejections } from "./rejections.js";
-
-type Send = (words: Key[]) => Promise<unknown>;
 
 export const CLAUSES_IN_A_COMMAND = 1024;
 
@@ -13,22 +12,97 @@ function mayGoUnheard<T>(call: Promise<T>): Promise<T> {
   return call;
 }
 
+/** What a snapshot knows, through all its runs (U3). */
+class Seen {
+  token: Key = "0";
+
+  /** What the gateway reads again at each step, in the token's order. */
+  readonly remote: Clause[] = [];
+
+  /** What copies have answered. */
+  local: Clause[] = [];
+
+  /** Copies have answered these, but were not seen to outlast the latest step. */
+  doubted: Clause[] = [];
+
+  /** All are of one instant, except for the doubted. */
+  answers: Answers = new Map();
+
+  /** Of that instant: the latest step's, or else the snapshot's start. */
+  sight: Sight | null;
+
+  constructor(
+    readonly copies: Copies,
+    readonly send: Send,
+  ) {
+    this.sight = copies.sight(copies.mark());
+  }
+
+  /** Takes what copies can answer, and says whether all these are known now. */
+  has(clauses: Clause[]): boolean {
+    if (this.doubted.length > 0) {
+      return false;
+    }
+    let all = true;
+    for (const clause of clauses) {
+      if (!this.answers.has(clause.id)) {
+        const answer = this.sight?.find(clause.id);
+        if (answer) {
+          this.answers.set(clause.id, answer);
+          this.local.push(clause);
+        } else {
+          all = false;
+        }
+      }
+    }
+    return all;
+  }
+
+  /** Asks for the doubted, and for what it can of `unread`. */
+  async step(unread: Clause[], onChange: () => unknown): Promise<void> {
+    const again = this.doubted.slice(0, CLAUSES_IN_A_COMMAND);
+    const part = [...again, ...unread.splice(0, CLAUSES_IN_A_COMMAND - again.length)];
+    const mark = this.copies.mark();
+    const words = [this.token, ...wordsOf(part)];
+    const { reply, keep } = await this.copies.ask(this.send, "RF.STEP", words);
+    const [token, earlier, replies] = reply as [Buffer, unknown[] | null, unknown[]];
+    const added = part.map((clause, i) => answerOf(clause, replies[i]));
+    keep(part, added);
+
+    const before = this.answers;
+    this.answers = new Map(before); // A call that has been given those may not have used them yet.
+    earlier?.forEach((each, i) => {
+      this.answers.set(this.remote[i].id, answerOf(this.remote[i], each));
+    });
+    part.forEach(({ id }, i) => {
+      this.answers.set(id, added[i]);
+    });
+    this.token = token;
+    this.remote.push(...part);
+    this.sight = this.copies.sight(mark);
+    const outlasts = ({ id }: Clause): boolean => this.sight?.find(id) === before.get(id);
+    this.doubted = [...this.doubted.slice(again.length), ...this.local.filter((it) => !outlasts(it))];
+    this.local = this.local.filter(outlasts);
+    if (earlier || again.some(({ id }, i) => !isSame(before.get(id) as Answer, added[i]))) {
+      onChange();
+    }
+  }
+}
+
 /** One run's view. Calls that are made side by side travel as one step. */
 class Snapshot extends Reader {
   readonly #rejections = new Rejections();
   #changed = false;
   #ended = false;
   #threw = false;
+  #stepping = false;
   #waiting: Clause[][] = [];
   #lastStep: Promise<unknown> = Promise.resolve();
+  readonly #seen: Seen;
 
-  /** `known` is in the token's order. */
-  constructor(
-    readonly send: Send,
-    public token: Key,
-    public known: Answers,
-  ) {
+  constructor(seen: Seen) {
     super();
+    this.#seen = seen;
   }
 
   override get(key: Key): Promise<Entry> {
@@ -47,9 +121,12 @@ class Snapshot extends Reader {
     return mayGoUnheard(super.listAll(prefixes, options));
   }
 
-  protected async answer(clauses: Clause[]): Promise<Answers> {
+  protected answer(clauses: Clause[]): Answers | Promise<Answers> {
     if (this.#ended) {
       throw this.#excuse(new Error("a snapshot may be used only until its function has ended"));
+    }
+    if (!this.#changed && !this.#stepping && this.#seen.has(clauses)) {
+      return this.#seen.answers;
     }
     if (this.#waiting.push(clauses) === 1) {
       // The turn lets chains of promises of different lengths all get this far.
@@ -69,18 +146,17 @@ class Snapshot extends Reader {
   }
 
   async #step(): Promise<Answers> {
-    const unread = distinct(this.#waiting.splice(0).flat()).filter(({ id }) => !this.known.has(id));
-    while (unread.length > 0 && !this.#changed) {
-      const part = unread.splice(0, CLAUSES_IN_A_COMMAND);
-      const reply = await this.send(["RF.STEP", this.token, ...part.flatMap(({ words }) => words)]);
-      const [token, earlier, answers] = reply as [Buffer, unknown[] | null, unknown[]];
-      this.token = token;
-      if (earlier !== null) {
-        this.#changed = true;
-        this.known = new Map([...this.known.keys()].map((id, i) => [id, earlier[i]]));
-      }
-      for (const [i, { id }] of part.entries()) {
-        this.known.set(id, answers[i]);
+    const seen = this.#seen;
+    const wanted = distinct(this.#waiting.splice(0).flat());
+    if (!this.#changed && !seen.has(wanted)) {
+      const unread = wanted.filter(({ id }) => !seen.answers.has(id));
+      this.#stepping = true;
+      try {
+        while (unread.length + seen.doubted.length > 0 && !this.#changed) {
+          await seen.step(unread, () => (this.#changed = true));
+        }
+      } finally {
+        this.#stepping = false;
       }
     }
     if (this.#changed) {
@@ -88,7 +164,7 @@ class Snapshot extends Reader {
         reason: "conflict",
       });
     }
-    return this.known;
+    return seen.answers;
   }
 
   /** Gives null if what the function made of this view does not stand. */
@@ -123,13 +199,19 @@ function finished<T>(result: T): T {
 }
 
 /** A later run begins with all that the run before it asked for, as of one newer instant. */
-export async function readInSteps<T>(send: Send, reader: (view: Reader) => Promise<T>): Promise<T> {
-  let view = new Snapshot(send, "0", new Map());
+export async function readInSteps<T>(
+  copies: Copies,
+  send: Send,
+  reader: (view: Reader) => Promise<T>,
+): Promise<T> {
+  const seen = new Seen(copies, send);
   for (;;) {
-    const standing = await view.run(reader);
+    const standing = await new Snapshot(seen).run(reader);
     if (standing) {
+      if (seen.remote.length === 0) {
+        copies.countUse();
+      }
       return finished(standing.result);
     }
-    view = new Snapshot(send, view.token, view.known);
   }
 }

@@ -358,7 +358,7 @@ test("a fronted key is found only if it has rows, and a stored [] is a value", a
       isOpen: { value: true },
       sendCommand: { value: async () => [[value, Buffer.from(version)]] },
     });
-    const entry = await new Client(gateway).get("key");
+    const entry = await new Client(gateway, { copyMemory: 0 }).get("key");
     equal(entry.found, found);
     deepEqual(entry, { value: found ? value : null, version });
   }

@@ -9,7 +9,8 @@ import { Client, ReadError, RefusedError } from "rangefence";
 import { createClient, createClientPool } from "redis";
 
 const gateway = new URL(process.env.GATEWAY_URL as string);
-const PATIENT = { timeout: 600_000 };
+// With copies, a read would not show that its link works.
+const PATIENT = { timeout: 600_000, copyMemory: 0 };
 const direct = await createClient({ url: gateway.href }).connect();
 after(() => direct.destroy());
 const witness = new Client(direct, PATIENT);
@@ -77,7 +78,7 @@ async function writeWithFaults(
   const options = { url: await relay.listen() };
   const redis = pooled ? createClientPool(options, { maximum: 1 }) : createClient(options);
   await redis.on("error", ignore).connect();
-  const client = new Client(redis, cuts ? PATIENT : { timeout: 200 });
+  const client = new Client(redis, cuts ? PATIENT : { ...PATIENT, timeout: 200 });
   const results = [];
   try {
     await awaitOwnAnswer(client);
@@ -201,7 +202,7 @@ test("a silent handshake is ended too if it began before the first call", async 
     .on("error", ignore)
     .connect();
   t.after(() => redis.destroy());
-  const client = new Client(redis, { timeout: 200 });
+  const client = new Client(redis, { ...PATIENT, timeout: 200 });
   relay.pass = (data, to, link) => link !== 1 && to.write(data);
   relay.cut();
   await new Promise((resolve) => redis.once("connect", resolve));
@@ -263,7 +264,7 @@ test("a connection that is busy answering is not cut", async (t) => {
   relay.pass = (data, to) =>
     /RF\.|PING/.test(String(data)) ? slowly(data, to) : to.write(data);
   const backlog = Array.from({ length: 60 }, () => new Client(redis, PATIENT).get("{busy}"));
-  const hasty = rejects(new Client(redis, { timeout: 100 }).get("{busy}"), ReadError);
+  const hasty = rejects(new Client(redis, { ...PATIENT, timeout: 100 }).get("{busy}"), ReadError);
   await Promise.all([...backlog, hasty]);
   equal(relay.links, 1);
 });
@@ -274,7 +275,7 @@ test("a reply that comes late goes to nobody else", async (t) => {
   t.after(() => redis.destroy());
   await witness.put("{slow}", "allow", { ifVersion: (await witness.get("{slow}")).version });
   const { pass } = relay;
-  const failed = rejects(new Client(redis, { timeout: 100 }).get("{slow}"), ReadError);
+  const failed = rejects(new Client(redis, { ...PATIENT, timeout: 100 }).get("{slow}"), ReadError);
   relay.pass = (...chunk) => failed.then(() => pass(...chunk));
   await failed;
   await awaitOwnAnswer(new Client(redis, PATIENT));

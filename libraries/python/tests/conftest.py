@@ -12,6 +12,11 @@ import redis
 from rangefence import Client
 
 
+def without_copies(gateway: redis.Redis) -> Client:
+    """For tests of connections, whose reads must all use one."""
+    return Client(gateway, copy_memory=0)
+
+
 class Relay(socketserver.ThreadingTCPServer):
     """Passes connections on to the gateway, and can close one in place of a reply."""
 

@@ -20,7 +20,7 @@ FLEETING = (0b11110 << 58) - 1
 def test_a_fronted_key_with_no_rows_is_absent_through_a_gateway_of_the_last_release(
     monkeypatch: pytest.MonkeyPatch, value: bytes, version: int, shown: bytes | None
 ) -> None:
-    client = Client(redis.Redis())
+    client = Client(redis.Redis(), copy_memory=0)
     monkeypatch.setattr("rangefence._client.exchange", lambda *_, **__: [[value, b"%d" % version]])
     entry = client.get("key")
     assert (entry.value, bool(entry)) == (shown, shown is not None)

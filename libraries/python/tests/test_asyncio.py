@@ -27,7 +27,9 @@ def in_a_loop(test: Callable[..., Coroutine]) -> Callable[..., None]:
 
 
 def connected(**settings: object) -> Client:
-    return Client(redis.asyncio.Redis.from_url(URL, driver_info=redis.DriverInfo(), **settings))
+    """It keeps no copies, so each read has waits to be cancelled at."""
+    gateway = redis.asyncio.Redis.from_url(URL, driver_info=redis.DriverInfo(), **settings)
+    return Client(gateway, copy_memory=0)
 
 
 async def put_all(client: Client, keys: list[str], value: str) -> None:
@@ -91,7 +93,8 @@ async def test_gathered_reads_share_one_step(relay: Relay, tag: str) -> None:
 
 @in_a_loop
 async def test_a_lost_reply_is_unknown_and_the_write_is_sent_once(relay: Relay, tag: str) -> None:
-    client = Client(redis.asyncio.Redis(host="127.0.0.1", port=relay.server_address[1]))
+    gateway = redis.asyncio.Redis(host="127.0.0.1", port=relay.server_address[1])
+    client = Client(gateway, copy_memory=0)
     relay.lose_reply_to = b"RF.CAS"
     with pytest.raises(UnknownOutcomeError):
         await client.put(tag, "editor", if_version=(await client.get(tag)).version)

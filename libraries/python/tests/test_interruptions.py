@@ -12,6 +12,7 @@ from types import FrameType
 
 import pytest
 import redis
+from conftest import without_copies
 from rangefence import Batch, Client, ConflictError, Reader
 
 URL = os.environ["GATEWAY_URL"]
@@ -49,7 +50,7 @@ def interrupt(call: Callable[[], object], line: int) -> bool:
 
 @pytest.fixture
 def witness(tag: str) -> Client:
-    client = Client(redis.Redis.from_url(URL))
+    client = without_copies(redis.Redis.from_url(URL))
     client.put(tag + "alice", "allow", if_version=client.get(tag + "alice").version)
     return client
 
@@ -69,7 +70,7 @@ def test_a_call_is_interrupted_at_each_line(
     check = Batch().check(tag + "alice", witness.get(tag + "alice").version)
     for line in count():
         plain = connect()
-        client = Client(plain)
+        client = Client(plain)  # It is new, so it has no copy of the keys that matter.
         if call != "first":
             plain.ping()
             client.get(tag)
@@ -87,7 +88,7 @@ def test_a_call_is_interrupted_at_each_line(
 def test_interruptions_do_not_use_up_the_connections(
     connect: Callable[..., redis.Redis], tag: str
 ) -> None:
-    client = Client(connect(max_connections=1))
+    client = without_copies(connect(max_connections=1))
     for line in count():
         assert_own_replies(client, tag)
         if not interrupt(partial(client.get, tag + "alice"), line):
@@ -121,7 +122,7 @@ def test_a_snapshot_that_goes_on_after_an_interruption_is_not_torn(
 def test_forked_processes_get_their_own_replies(
     connect: Callable[..., redis.Redis], tag: str, single: bool
 ) -> None:
-    client = Client(connect(single_connection_client=single))
+    client = without_copies(connect(single_connection_client=single))
     client.get(tag)
     children = []
     for name, value in ("alice", b"allow"), ("mallory", None):
@@ -148,7 +149,7 @@ def test_threads_share_as_many_connections_as_the_pool_allows(tag: str) -> None:
     )
 
     def client() -> Client:
-        return Client(redis.Redis(connection_pool=pool))
+        return without_copies(redis.Redis(connection_pool=pool))
 
     client().get(tag)
     with ThreadPoolExecutor(8) as threads:
@@ -169,7 +170,7 @@ def test_a_call_waits_on_the_queue_that_gevent_has_put_in_since_the_import(
             asked.append(self)
             return super().get_nowait()
 
-    client = Client(redis.Redis.from_url(URL))
+    client = without_copies(redis.Redis.from_url(URL))
     monkeypatch.setattr(queue, "SimpleQueue", Cooperative)
     client.get(tag)
     assert asked
@@ -180,5 +181,5 @@ def test_a_refused_watch_stops_no_read(connect: Callable[..., redis.Redis], tag:
     plain = connect()
     with pytest.raises(redis.ResponseError, match="RF.BATCH"), plain.pipeline() as pipeline:
         pipeline.watch(tag)
-    assert_own_replies(Client(plain), tag)
+    assert_own_replies(without_copies(plain), tag)
     assert plain.execute_command("RF.READ", "GET", tag + "alice")[0][0] == b"allow"

@@ -51,12 +51,13 @@ def _state_of(value: bytes | None, version: bytes) -> tuple[bytes | None, Versio
 class Listing:
     """All keys under a prefix, in the order of their bytes. It is true if there are any."""
 
-    __slots__ = ("_digest", "_keys", "_prefix", "_values", "_versions")
+    __slots__ = ("_digest", "_keys", "_names", "_prefix", "_values", "_versions")
 
     def __init__(self, prefix: bytes, reply: list[Any]) -> None:
         self._prefix = prefix
         self._digest: bytes = reply[0]
         self._keys: list[bytes] = reply[1]
+        self._names: list[str] | None = None
         self._versions: list[bytes] | None = reply[2]
         self._values: list[bytes] | None = reply[3]
 
@@ -76,8 +77,10 @@ class Listing:
     @property
     def names(self) -> list[str]:
         """The keys without the prefix."""
-        start = len(self._prefix)
-        return [to_text(key[start:]) for key in self._keys]
+        if self._names is None:
+            start = len(self._prefix)
+            self._names = [to_text(key[start:]) for key in self._keys]
+        return self._names.copy()
 
     @property
     def entries(self) -> dict[str, Entry]:
@@ -116,3 +119,10 @@ def answers_of(clauses: Iterable[Clause], replies: list[Any]) -> Answers:
         clause: _state_of(*reply) if clause[0] == b"GET" else Listing(clause[1], reply)
         for clause, reply in zip(clauses, replies, strict=True)
     }
+
+
+def is_same(one: Any, other: Any) -> bool:  # noqa: ANN401
+    """For two answers to one clause. Any two absences are the same."""
+    if isinstance(one, Listing):
+        return bool(one._digest == other._digest)
+    return bool(one == other or (one[0] is None and other[0] is None))

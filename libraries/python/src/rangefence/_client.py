@@ -10,8 +10,9 @@ from redis.asyncio import Redis as AsyncRedis
 from rangefence._answers import Answers, Clause, Key, Version
 from rangefence._batch import Batch
 from rangefence._connections import connections_of, exchange
+from rangefence._copies import DEFAULT_MEMORY, Copies
 from rangefence._errors import RangefenceError
-from rangefence._protocol import Exchanges, Run, finished, read_at_once, write
+from rangefence._protocol import Exchanges, Run, finished, read_at_once, read_locally, write
 from rangefence._reads import Reader, Snapshot
 
 T = TypeVar("T")
@@ -22,12 +23,15 @@ class Client(Reader):
 
     A read that fails raises ReadError. A write returns only if it has committed, and otherwise
     raises ConflictError, RefusedError or UnknownOutcomeError.
+
+    If the gateway is on this host, it keeps up to `copy_memory` bytes of copies, which are as fresh.
     """
 
-    def __init__(self, redis: Redis) -> None:
+    def __init__(self, redis: Redis, *, copy_memory: int = DEFAULT_MEMORY) -> None:
         if isinstance(redis, AsyncRedis):
             raise TypeError("a redis.asyncio.Redis needs rangefence.asyncio.Client")
         self._redis = redis
+        self._copies = Copies.of(redis.connection_pool, copy_memory)
 
     def snapshot(self, reader: Callable[[Snapshot], T], *, timeout: float = 5) -> T:
         """Runs a function whose reads are all as of one instant during this call.
@@ -36,7 +40,7 @@ class Client(Reader):
         no other effect. No step begins after `timeout` seconds. A result that has yet to be
         computed, such as a coroutine or a generator, raises TypeError.
         """
-        run = Run.first(timeout)
+        run = Run.first(self._copies, timeout)
         while True:
             view = Snapshot(run, self._exchange)
             try:
@@ -66,10 +70,12 @@ class Client(Reader):
         connections_of(self._redis).close_idle()
 
     def _answer(self, clauses: builtins.list[Clause]) -> Answers:
-        return self._exchange(read_at_once(clauses))
+        if (local := read_locally(self._copies, clauses)) is not None:
+            return local
+        return self._exchange(read_at_once(self._copies, clauses))
 
     def _write(self, *words: Key) -> Version:
-        return self._exchange(write(*words), writes=True)
+        return self._exchange(write(self._copies, *words), writes=True)
 
     def _exchange(self, work: Exchanges[T], *, writes: bool = False) -> T:
         try:

@@ -9,8 +9,9 @@ from collections.abc import AsyncIterator, Awaitable, Coroutine, Generator, Iter
 from itertools import chain
 from typing import Any, NamedTuple, TypeVar
 
-from rangefence._answers import Answers, Clause, Key, Version, answers_of, to_bytes
-from rangefence._errors import ReadError
+from rangefence._answers import Answers, Clause, Key, Version, answers_of, is_same, to_bytes
+from rangefence._copies import Copies, Sight
+from rangefence._errors import ConflictError, ReadError
 
 T = TypeVar("T")
 Exchanges = Generator[list[bytes], Any, T]
@@ -18,46 +19,77 @@ Exchanges = Generator[list[bytes], Any, T]
 CLAUSES_IN_A_COMMAND = 1024
 
 
-def write(*words: Key) -> Exchanges[Version]:
-    reply: bytes = yield [to_bytes(word) for word in words]
+def write(copies: Copies, *words: Key) -> Exchanges[Version]:
+    command = [to_bytes(word) for word in words]
+    try:
+        reply: bytes = yield command
+    except ConflictError:
+        copies.forget(command)  # The version of a missing key can end with no write, or recall.
+        raise
     return Version(reply.decode())
 
 
-def read_at_once(clauses: list[Clause]) -> Exchanges[Answers]:
+def read_locally(copies: Copies, clauses: list[Clause]) -> Answers | None:
+    answers: Answers = {}
+    sight = copies.sight(copies.mark())
+    if sight is None or not sight.take(clauses, answers) or len(answers) > CLAUSES_IN_A_COMMAND:
+        return None
+    copies.count_use()
+    return answers
+
+
+def read_at_once(copies: Copies, clauses: list[Clause]) -> Exchanges[Answers]:
     asked = dict.fromkeys(clauses)
     if len(asked) > CLAUSES_IN_A_COMMAND:
         raise ReadError(
             f"too many keys; outside a snapshot the limit is {CLAUSES_IN_A_COMMAND}", "invalid"
         )
-    return answers_of(asked, (yield [b"RF.READ", *chain(*asked)])) if asked else {}
+    if not asked:
+        return {}
+    replies, offer = yield from copies.ask(b"RF.READ", [*chain(*asked)])
+    answers = answers_of(asked, replies)
+    if offer is not None:
+        copies.keep(offer, answers)
+    return answers
 
 
 class Seen(NamedTuple):
     """What a snapshot knows. It is one value, so that no exception can part its pieces."""
 
     token: bytes
+    remote: Answers
+    """What the gateway reads again at each step, in the token's order."""
+
     answers: Answers
-    """In the token's order."""
+    """Those, and what copies have answered. All are of one instant, except for the doubted."""
+
+    doubted: list[Clause]
+    """Copies have answered these, but were not seen to outlast the latest step."""
+
+    sight: Sight | None
+    """Of the instant: that of the latest step, or else the snapshot's start."""
 
 
 class Run:
-    """One run of a snapshot's function, for one caller at a time."""
+    """One run of a snapshot's function, for one caller at a time (U3)."""
 
-    __slots__ = ("_changed", "_deadline", "_ended", "_seen")
+    __slots__ = ("_changed", "_copies", "_deadline", "_ended", "_seen")
 
-    def __init__(self, deadline: float, seen: Seen) -> None:
+    def __init__(self, copies: Copies, deadline: float, seen: Seen) -> None:
+        self._copies = copies
         self._deadline = deadline
         self._seen = seen
         self._changed = False
         self._ended = False
 
     @classmethod
-    def first(cls, timeout: float) -> "Run":
-        return cls(time.monotonic() + timeout, Seen(b"0", {}))
+    def first(cls, copies: Copies, timeout: float) -> "Run":
+        sight = copies.sight(copies.mark()) if timeout > 0 else None
+        return cls(copies, time.monotonic() + timeout, Seen(b"0", {}, {}, [], sight))
 
     def next(self) -> "Run":
         """It begins with all that this one asked for, as of one newer instant."""
-        return Run(self._deadline, self._seen)
+        return Run(self._copies, self._deadline, self._seen)
 
     def known(self, clauses: list[Clause]) -> Answers | None:
         """None if the gateway must be asked first."""
@@ -65,27 +97,53 @@ class Run:
             raise RuntimeError("a snapshot may be used only until its function has ended")
         if self._changed:
             raise ReadError("a key of the snapshot has changed; the read starts again", "conflict")
-        answers = self._seen.answers
+        _, _, answers, doubted, sight = self._seen
+        if doubted:
+            return None
+        if sight is not None:
+            return answers if sight.take(clauses, answers) else None
         return answers if all(clause in answers for clause in clauses) else None
 
     def learn(self, clauses: list[Clause]) -> Exchanges[None]:
-        new = [clause for clause in dict.fromkeys(clauses) if clause not in self._seen.answers]
-        for start in range(0, len(new), CLAUSES_IN_A_COMMAND):
-            yield from self._step(new[start : start + CLAUSES_IN_A_COMMAND])
+        _, _, answers, doubted, sight = self._seen
+        if sight is not None and not doubted:
+            sight.take(clauses, answers)
+        new = [clause for clause in dict.fromkeys(clauses) if clause not in answers]
+        while new or self._seen.doubted:
+            part = (self._seen.doubted + new[:CLAUSES_IN_A_COMMAND])[:CLAUSES_IN_A_COMMAND]
+            yield from self._step(part)
+            new = [clause for clause in new if clause not in self._seen.answers]
 
-    def _step(self, new: list[Clause]) -> Exchanges[None]:
+    def _step(self, part: list[Clause]) -> Exchanges[None]:
         if time.monotonic() >= self._deadline:
             raise ReadError("the snapshot's time is up", "timeout")
-        token, answers = self._seen
-        token, earlier, replies = yield [b"RF.STEP", token, *chain(*new)]
+        token, remote, answers, _, _ = self._seen
+        mark = self._copies.mark()
+        (token, earlier, replies), offer = yield from self._copies.ask(
+            b"RF.STEP", [token, *chain(*part)]
+        )
+        added = answers_of(part, replies)
+        if offer is not None:
+            self._copies.keep(offer, added)
         if earlier is not None:
             self._changed = True
-            answers = answers_of(answers, earlier)
-        self._seen = Seen(token, answers | answers_of(new, replies))
+            remote = answers_of(remote, earlier)
+        remote = remote | added
+        sight = self._copies.sight(mark)
+        local = [clause for clause in answers if clause not in remote]
+        outlasting: Answers = {}
+        if sight is not None:
+            sight.take(local, outlasting)
+        if any(it in answers and not is_same(answers[it], added[it]) for it in part):
+            self._changed = True
+        doubted = [it for it in local if outlasting.get(it) is not answers[it]]
+        self._seen = Seen(token, remote, answers | remote, doubted, sight)
 
     def end(self) -> bool:
         """Says whether what the function made of this run stands."""
         self._ended = True
+        if not self._seen.remote:
+            self._copies.count_use()
         return not self._changed
 
 

@@ -8,8 +8,9 @@ from redis.asyncio import Redis
 
 from rangefence._answers import Answers, Clause, Key, Version
 from rangefence._batch import Batch
+from rangefence._copies import DEFAULT_MEMORY, Copies
 from rangefence._errors import RangefenceError
-from rangefence._protocol import Exchanges, Run, finished, read_at_once, write
+from rangefence._protocol import Exchanges, Run, finished, read_at_once, read_locally, write
 from rangefence.asyncio._connections import connections_of, exchange
 from rangefence.asyncio._reads import Reader, Snapshot
 
@@ -22,10 +23,11 @@ class Client(Reader):
     A write that is cancelled may have been applied, or may still be, while its conditions hold.
     """
 
-    def __init__(self, redis: Redis) -> None:
+    def __init__(self, redis: Redis, *, copy_memory: int = DEFAULT_MEMORY) -> None:
         if not isinstance(redis, Redis):
             raise TypeError("this client needs a redis.asyncio.Redis")
         self._redis = redis
+        self._copies = Copies.of(redis.connection_pool, copy_memory)
 
     async def snapshot(
         self, reader: Callable[[Snapshot], Awaitable[T]], *, timeout: float = 5
@@ -35,7 +37,7 @@ class Client(Reader):
         It runs again if something that it has read changes meanwhile, so it must have no other
         effect. No step begins after `timeout` seconds.
         """
-        run = Run.first(timeout)
+        run = Run.first(self._copies, timeout)
         while True:
             try:
                 result = await reader(Snapshot(run, self._exchange))
@@ -64,10 +66,12 @@ class Client(Reader):
         await connections_of(self._redis).close_idle()
 
     async def _answer(self, clauses: builtins.list[Clause]) -> Answers:
-        return await self._exchange(read_at_once(clauses))
+        if (local := read_locally(self._copies, clauses)) is not None:
+            return local
+        return await self._exchange(read_at_once(self._copies, clauses))
 
     async def _write(self, *words: Key) -> Version:
-        return await self._exchange(write(*words), writes=True)
+        return await self._exchange(write(self._copies, *words), writes=True)
 
     async def _exchange(self, work: Exchanges[T], *, writes: bool = False) -> T:
         try:

@@ -20,6 +20,9 @@ public interface Accounts {
     return rightsOf(login).isEmpty() ? "an unknown user" : "user " + login.user();
   }
 
+  /** Runs the listener after each change of rights, before that is reported to be in force. */
+  default void onChange(Runnable listener) {}
+
   /** The keys that those rights apply to. With a key, it must accept all that start with it. */
   default Predicate<Key> keysOf(Login login) {
     return Peer.ALL_KEYS;

@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.client.copies.CopyTable;
 import dev.rangefence.client.copies.Lookups;
 import dev.rangefence.client.copies.Room;
+import dev.rangefence.client.copies.Sublessor;
 import dev.rangefence.client.operations.Counters;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.client.operations.OpenOperations;
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * The client's front door. On the caller's thread it checks limits and answers from leased copies.
  * All else becomes an {@link Operation} on the loop, which owns every other piece of state.
  */
-final class RoutingClient implements RangefenceClient {
+final class RoutingClient implements RangefenceClient, Sublessor.Holder {
   private static final long REPORT_PAUSE_NANOS = 250_000_000;
 
   private final ClientSettings settings;
@@ -351,6 +352,11 @@ final class RoutingClient implements RangefenceClient {
       query.skipCopies(nowNanos);
       submit(query);
     }
+  }
+
+  @Override
+  public CopyTable copies() {
+    return copies;
   }
 
   @Override

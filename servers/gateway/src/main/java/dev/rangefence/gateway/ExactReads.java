@@ -5,6 +5,7 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Right;
+import dev.rangefence.gateway.Subletting.Offer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -16,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /**
- * {@code RF.READ clause...} and {@code RF.STEP token clause...}.
+ * {@code RF.READ clause...} and {@code RF.STEP token clause...}, and their forms with {@link
+ * Subletting}.
  *
  * <p>A step reads the clauses of all earlier steps again, at the same instant as its own, and says
  * whether their answers still hold. No state of a connection or a gateway takes part. So all that a
@@ -34,23 +36,42 @@ final class ExactReads {
   private ExactReads() {}
 
   static CompletableFuture<Resp> once(Conversation from, Command command, Duration timeout) {
+    return once(from, ReadClause.allOf(command, 1), Offer.NONE, timeout);
+  }
+
+  static CompletableFuture<Resp> onceLeased(Conversation from, Command command, Duration timeout) {
+    return once(from, ReadClause.allOf(command, 2), Subletting.offer(from, command), timeout);
+  }
+
+  private static CompletableFuture<Resp> once(
+      Conversation from, List<ReadClause> clauses, Offer offer, Duration timeout) {
     return read(
         from,
-        ReadClause.allOf(command, 1),
+        clauses,
         timeout,
-        (found, room) -> takeRoom(found, room) ? replies(found) : NO_ROOM);
+        (found, room) ->
+            takeRoom(found, room) ? offer.addTo(replies(found), clauses, found) : NO_ROOM);
   }
 
   static CompletableFuture<Resp> step(Conversation from, Command command, Duration timeout) {
-    StepToken earlier = StepToken.decode(command.bytes(1));
+    return step(from, command, 1, Offer.NONE, timeout);
+  }
+
+  static CompletableFuture<Resp> stepLeased(Conversation from, Command command, Duration timeout) {
+    return step(from, command, 2, Subletting.offer(from, command), timeout);
+  }
+
+  private static CompletableFuture<Resp> step(
+      Conversation from, Command command, int tokenAt, Offer offer, Duration timeout) {
+    StepToken earlier = StepToken.decode(command.bytes(tokenAt));
     List<ReadClause> all = new ArrayList<>(earlier.clauses());
-    all.addAll(ReadClause.allOf(command, 2));
+    all.addAll(ReadClause.allOf(command, tokenAt + 1));
     if (all.size() > Snapshot.MAX_KEYS) {
       throw new BadCommand("ERR " + TOO_MANY);
     } else if (StepToken.bytesFor(all) > Limits.MAX_VALUE_BYTES) {
       throw new BadCommand("ERR the keys and prefixes of a read in steps may take 16 MiB");
     }
-    return read(from, all, timeout, (found, room) -> answerStep(earlier, all, found, room));
+    return read(from, all, timeout, (found, room) -> answerStep(earlier, all, found, offer, room));
   }
 
   private static CompletableFuture<Resp> read(
@@ -95,7 +116,7 @@ final class ExactReads {
   }
 
   private static Resp answerStep(
-      StepToken earlier, List<ReadClause> all, List<Finding> found, ReadRoom room) {
+      StepToken earlier, List<ReadClause> all, List<Finding> found, Offer offer, ReadRoom room) {
     long bytes =
         found.stream().flatMap(it -> it.values().stream()).mapToLong(Versioned::length).sum();
     if (bytes > MAX_BYTES_IN_STEPS) {
@@ -108,11 +129,13 @@ final class ExactReads {
     if (!takeRoom(unchanged ? added : found, room)) {
       return NO_ROOM;
     }
-    return new Resp.Array(
-        List.of(
-            new Resp.Bulk(new StepToken(all, digest(ofEarlier, added)).encode()),
-            unchanged ? new Resp.Null() : replies(again),
-            replies(added)));
+    Resp reply =
+        new Resp.Array(
+            List.of(
+                new Resp.Bulk(new StepToken(all, digest(ofEarlier, added)).encode()),
+                unchanged ? new Resp.Null() : replies(again),
+                replies(added)));
+    return offer.addTo(reply, all.subList(again.size(), all.size()), added);
   }
 
   /** A chain, so that it does not depend on where one step ended and the next began. */

@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Versioned;
+import dev.rangefence.client.copies.Board;
+import dev.rangefence.client.copies.Sublessor;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
@@ -13,12 +17,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What was found for one {@link ReadClause}. */
 sealed interface Finding {
   Resp reply();
 
   List<Versioned> values();
+
+  /** Null unless one leased copy is the whole answer. */
+  Board.@Nullable Sublease sublet(Sublessor sublessor, Key name, int uses);
 
   /** What {@link #reply} takes beyond what is already held. */
   default long unpackedBytes() {
@@ -53,6 +61,11 @@ sealed interface Finding {
     @Override
     public List<Versioned> values() {
       return List.of(found);
+    }
+
+    @Override
+    public Board.@Nullable Sublease sublet(Sublessor sublessor, Key name, int uses) {
+      return sublessor.ofKey(name, found, uses);
     }
   }
 
@@ -112,6 +125,13 @@ sealed interface Finding {
     @Override
     public List<Versioned> values() {
       return values;
+    }
+
+    @Override
+    public Board.@Nullable Sublease sublet(Sublessor sublessor, Key name, int uses) {
+      return withValues || pages.size() > 1
+          ? null
+          : sublessor.ofListing(new Prefix(name), pages.getFirst(), uses);
     }
   }
 }

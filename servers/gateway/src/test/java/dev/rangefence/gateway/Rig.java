@@ -63,7 +63,8 @@ final class Rig implements Clock {
             memory,
             new LargeReads(this),
             meters,
-            writers);
+            writers,
+            null);
     RedisSession.attach(channel, context, 7);
     return context;
   }

@@ -32,7 +32,8 @@ public final class SimGateway {
             memory,
             new LargeReads(loop.clock()),
             new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory),
-            PlainWriters.parse(PlainWriters.NONE));
+            PlainWriters.parse(PlainWriters.NONE),
+            null);
   }
 
   /** Sends lines of commands on a new connection, and gives the lines of their replies. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class FileAccounts implements Accounts {
   private final Map<Credentials, Account> accounts = new ConcurrentHashMap<>();
 
   private final Set<String> names = ConcurrentHashMap.newKeySet();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Map<String, User> present = Map.of();
   private @Nullable String textInForce;
   private volatile Optional<String> problem = Optional.empty();
@@ -75,6 +77,11 @@ public final class FileAccounts implements Accounts {
   @Override
   public String describe(Login login) {
     return names.contains(login.user()) ? "user " + login.user() : Accounts.super.describe(login);
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
   }
 
   private @Nullable Account accountOf(Login login) {
@@ -139,6 +146,7 @@ public final class FileAccounts implements Accounts {
         accounts.computeIfAbsent(new Credentials(name, hash), _ -> new Account()).follow(user);
       }
     });
+    listeners.forEach(Runnable::run);
     present = users; // Last, since its fingerprint tells operators that these users are in force.
   }
 }

@@ -11,6 +11,7 @@ import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,17 @@ class FileAccountsTest {
     accounts.reload();
     assertThat(open).isEmpty();
     assertThat(accounts.rightsOf(new Login("ada", "second"))).containsExactly(Right.ADMIN);
+  }
+
+  @Test
+  void aListenerHearsOfAChangeAfterItHoldsAndBeforeItIsReported() throws IOException {
+    String before = accounts.fingerprint();
+    List<Object> seen = new ArrayList<>();
+    accounts.onChange(() -> seen.addAll(List.of(Set.copyOf(open), accounts.fingerprint())));
+    UsersFile.write(file, Map.of("ada", User.of(Set.of(Right.WRITE), "first")));
+    accounts.reload();
+    accounts.reload();
+    assertThat(seen).containsExactly(Set.of(Right.WRITE), before);
   }
 
   /** Each line is given with H for the hash of ada's secret. */

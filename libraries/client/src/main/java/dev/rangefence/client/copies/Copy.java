@@ -40,6 +40,9 @@ public final class Copy {
   /** Null if the value is small. */
   @Nullable StoredValue stored;
 
+  /** Of its lease. Set only by a lookup that counts no read. */
+  @Nullable LeaseTerm term;
+
   void hold(Bytes value) {
     own = value;
   }

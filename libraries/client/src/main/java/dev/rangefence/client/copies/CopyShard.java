@@ -158,6 +158,8 @@ public final class CopyShard {
           if (unit > 0) {
             term.markUsed();
             seenSlots.countRead(slot, unit);
+          } else {
+            into.term = term;
           }
           return true;
         }

@@ -86,6 +86,7 @@ public final class CopyTable {
   private long slotsBytes;
 
   private final AtomicInteger timesCleared = new AtomicInteger();
+  private volatile @Nullable Board board;
   private volatile int size;
   private volatile long usedBytes;
 
@@ -166,11 +167,26 @@ public final class CopyTable {
     return shardOf(key.hashCode()).findLeased(key, 0, nowNanos, nowMillis, true, 0, into);
   }
 
+  /** As {@link #isLeased}, for any thread. Gives the lease's term, if there is one. */
+  @Nullable LeaseTerm termOf(Key key, long nowNanos, long nowMillis, Copy into) {
+    boolean found = shardOf(key.hashCode()).findLeased(key, 0, nowNanos, nowMillis, false, 0, into);
+    return found ? into.term : null;
+  }
+
+  /** Before any of its copies is sublet (U1). */
+  void showOn(Board shown) {
+    board = shown;
+  }
+
   /** Takes the leases off the copies with these hashes (R2), and returns how many had one. */
   public int recall(int... keyHashes) {
     int recalled = 0;
     for (int hash : keyHashes) {
       recalled += shardOf(hash).endLeases(hash);
+    }
+    Board shownOn = board;
+    if (shownOn != null) {
+      shownOn.recall(keyHashes); // Also those whose copies have left this table.
     }
     if (recalled > 0) {
       leaseAccount.countRecall();
@@ -194,6 +210,10 @@ public final class CopyTable {
   public void clear() {
     dropAll();
     timesCleared.incrementAndGet();
+    Board shownOn = board;
+    if (shownOn != null) {
+      shownOn.endAll();
+    }
   }
 
   /** Drops every copy, and leaves its memory to the process's other clients. */

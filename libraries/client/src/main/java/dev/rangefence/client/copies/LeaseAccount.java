@@ -51,6 +51,12 @@ public final class LeaseAccount {
     }
   }
 
+  /** Queries that another process has answered wholly from copies that were sublet to it. */
+  void countReadsElsewhere(int queries) {
+    balance = Math.min(LIMIT, balance + Math.min(queries, LIMIT) * MESSAGE);
+    pings = Math.min(MAX_PINGS, pings + queries);
+  }
+
   void countRecall() {
     balance = Math.max(-LIMIT, balance - MESSAGE);
   }

@@ -1,5 +1,7 @@
 package dev.rangefence.client.copies;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Until when the read leases of one connection run. Each leased copy names its term, so one store
  * extends all of them and one store drops all of them (R1).
@@ -17,6 +19,14 @@ public final class LeaseTerm {
 
   /** Given by {@link LeaseTerms} with its first lease. */
   long number = LeaseTerms.NONE;
+
+  /** Set once a copy under this term has been sublet, under the board's lock (U1). */
+  volatile @Nullable Board board;
+
+  long boardSerial;
+
+  /** The deadline that the board has last shown. The loop's own. */
+  long shownUntilMillis = Long.MIN_VALUE;
 
   private volatile long deadlineNanos;
   private volatile long deadlineMillis;
@@ -42,11 +52,28 @@ public final class LeaseTerm {
     if (toNanos - deadlineNanos > 0) {
       deadlineMillis = toMillis;
       deadlineNanos = toNanos;
+      Board shownOn = board;
+      if (shownOn != null) {
+        shownOn.extended(this);
+      }
     }
   }
 
   public void end() {
     ended = true;
+    Board shownOn = board;
+    if (shownOn != null) {
+      shownOn.endAll();
+      board = null;
+    }
+  }
+
+  long deadlineNanos() {
+    return deadlineNanos;
+  }
+
+  long deadlineMillis() {
+    return deadlineMillis;
   }
 
   boolean hasEnded() {
@@ -61,6 +88,10 @@ public final class LeaseTerm {
     if (uses < MAX_USES) {
       uses++;
     }
+  }
+
+  void markUsed(int times) {
+    uses = Math.min(MAX_USES, uses + times);
   }
 
   /** How often a copy was leased or read under this term since the last time of asking. */
