@@ -43,6 +43,7 @@ public final class AskBatch {
   private long[] held;
   private boolean[] wantsLease;
   private @Nullable BitSet retried;
+  private @Nullable BitSet crowded;
   private int size;
 
   /** Grows past {@code expectedSize} as needed. */
@@ -134,6 +135,44 @@ public final class AskBatch {
   public boolean isRetried(int index) {
     unpack();
     return retried != null && retried.get(index);
+  }
+
+  /** Says that the last key is crowded, so a server that does not own it should repeat it (R9). */
+  public AskBatch markCrowded() {
+    markCrowded(size - 1);
+    return this;
+  }
+
+  private void markCrowded(int index) {
+    crowded = crowded == null ? new BitSet() : crowded;
+    crowded.set(index);
+  }
+
+  /** This alone leaves the keys in their frame. */
+  public boolean isCrowded(int index) {
+    return crowded != null && crowded.get(index);
+  }
+
+  void writeCrowded(ByteBuf out) {
+    if (crowded != null) {
+      Lengths.write(crowded.cardinality() * Short.BYTES, out.writeByte(CrowdVerdict.FIELD));
+      for (int index = crowded.nextSetBit(0); index >= 0; index = crowded.nextSetBit(index + 1)) {
+        out.writeShort(index);
+      }
+    }
+  }
+
+  void readCrowded(ByteBuf in) {
+    if (OpenEndedCodec.isNext(CrowdVerdict.FIELD, in)) {
+      ByteBuf indexes = in.readSlice(Lengths.read(in.skipBytes(1), size * Short.BYTES, 1));
+      while (indexes.isReadable()) {
+        int index = indexes.readUnsignedShort();
+        if (index >= size) {
+          throw new MalformedException("the read has no crowded key at " + index);
+        }
+        markCrowded(index);
+      }
+    }
   }
 
   public int size() {

@@ -66,7 +66,9 @@ public record CacheStats(
     /** Writes that were refused, other than by sending them to another server. */
     REFUSED_WRITES,
     /** Writes that storage had not answered after a second. Their clients may give up on them. */
-    STALLED_WRITES
+    STALLED_WRITES,
+    /** Crowded keys that were asked for here in place of their owners (R9). */
+    REPEATED_READS
   }
 
   /** Of a sample of the last few seconds, from arrival to reply. Zero if there were none. */

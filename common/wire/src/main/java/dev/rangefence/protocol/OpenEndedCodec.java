@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *       bytes. They come in the order of their numbers, and a reader skips those that it does not
  *       know. Number 1 is a {@link ServerTime}, 2 a {@link RecallCount}, 3 a request's flag, which
  *       has no bytes, 4 a key, 5 the digests of a write's {@link Fingerprint}s, 6 an {@link
- *       AbsenceColumn}, 7 a read's timeout, 8 a {@link WarrantyField}, and 9 a write's {@link
- *       Request.Present}. A field that says something of each key is a column, in the order of the
+ *       AbsenceColumn}, 7 a read's timeout, 8 a {@link WarrantyField}, 9 a write's {@link
+ *       Request.Present}, and 10 the indexes of a read's crowded keys, or an answer's {@link
+ *       CrowdVerdict}s. A field that says something of each key is a column, in the order of the
  *       keys.
  *   <li>A message of an unknown type, with an unknown case inside, or without a field that a
  *       promise rests on, is read as {@link Request.Unsupported}. A server refuses that request and

@@ -45,6 +45,7 @@ public sealed interface Reply extends CacheMessage
    * @param trace see {@link Trace}
    * @param recalls how many {@link Recall}s the link has carried so far (R6)
    * @param warrantyNanos none of them changes for this long after the request was sent (S8)
+   * @param crowds about any of the link's keys, not only these
    */
   @Tag(65)
   record Answers(
@@ -54,10 +55,23 @@ public sealed interface Reply extends CacheMessage
       long trace,
       AnswerBatch answers,
       long recalls,
-      int warrantyNanos)
+      int warrantyNanos,
+      List<CrowdVerdict> crowds)
       implements Reply {
     /** By hand, for speed and for the optional field. */
     static final Codec<Answers> CODEC = Codec.of(Answers::writeTo, Answers::readFrom);
+
+    /** With no word of crowds. */
+    public Answers(
+        long mapEpoch,
+        long leaseNanos,
+        boolean simultaneous,
+        long trace,
+        AnswerBatch answers,
+        long recalls,
+        int warrantyNanos) {
+      this(mapEpoch, leaseNanos, simultaneous, trace, answers, recalls, warrantyNanos, List.of());
+    }
 
     /** With no warranty, on a link that has carried no recall. */
     public Answers(
@@ -71,6 +85,7 @@ public sealed interface Reply extends CacheMessage
       RecallCount.write(recalls, out);
       answers.writeAbsences(out);
       WarrantyField.write(warrantyNanos, out);
+      CrowdVerdict.writeField(crowds, out);
     }
 
     private static Answers readFrom(ByteBuf in) {
@@ -82,7 +97,14 @@ public sealed interface Reply extends CacheMessage
       long recalls = RecallCount.read(in);
       answers.readAbsences(in);
       return new Answers(
-          mapEpoch, leaseNanos, simultaneous, trace, answers, recalls, WarrantyField.read(in));
+          mapEpoch,
+          leaseNanos,
+          simultaneous,
+          trace,
+          answers,
+          recalls,
+          WarrantyField.read(in),
+          CrowdVerdict.readField(in));
     }
   }
 

@@ -59,18 +59,23 @@ public sealed interface Request extends CacheMessage {
                 out.writeByte(TIMEOUT_FIELD).writeByte(Integer.BYTES).writeInt(read.timeoutMillis);
               }
               WarrantyField.write(read.warrantyNanos, out);
+              read.asks.writeCrowded(out);
             },
-            in ->
-                new Read(
-                    in.readLong(),
-                    in.readBoolean(),
-                    in.readBoolean(),
-                    in.readBoolean(),
-                    AskBatch.CODEC.read(in),
-                    OpenEndedCodec.enterField(TIMEOUT_FIELD, Integer.BYTES, in)
-                        ? in.readInt()
-                        : NO_TIMEOUT,
-                    WarrantyField.read(in)));
+            in -> {
+              Read read =
+                  new Read(
+                      in.readLong(),
+                      in.readBoolean(),
+                      in.readBoolean(),
+                      in.readBoolean(),
+                      AskBatch.CODEC.read(in),
+                      OpenEndedCodec.enterField(TIMEOUT_FIELD, Integer.BYTES, in)
+                          ? in.readInt()
+                          : NO_TIMEOUT,
+                      WarrantyField.read(in));
+              read.asks.readCrowded(in);
+              return read;
+            });
 
     /** A read that takes values of any size, and no lease unasked, and has no timeout. */
     public Read(long mapEpoch, boolean deputy, AskBatch asks) {
@@ -192,6 +197,13 @@ public sealed interface Request extends CacheMessage {
    */
   @Tag(11)
   record Present(long nanos) implements Request {}
+
+  /**
+   * From a repeater, which has answered so many reads of the key since it last said so. The link's
+   * leases get a repeater's term (R10). The next answer brings a {@link CrowdVerdict}.
+   */
+  @Tag(12)
+  record Repeating(Key key, int reads) implements Request {}
 
   /**
    * Gets a {@link Reply.Page} of what storage holds in {@code interval}, in the order of {@link

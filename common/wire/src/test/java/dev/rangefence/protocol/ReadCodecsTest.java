@@ -67,6 +67,23 @@ final class ReadCodecsTest {
   }
 
   @Property
+  void wordOfCrowdsIsAnOptionalFieldOfAReadAndOfItsAnswers(@ForAll int hash, @ForAll boolean said) {
+    AskBatch asks = new AskBatch(2).add(Key.of("plain"), 0, false).add(Key.of("k"), 0, false);
+    byte[] plain = CODEC.encode(new Request.Read(7, false, asks));
+    byte[] read = CODEC.encode(new Request.Read(7, false, asks.markCrowded()));
+    AnswerBatch answers = new AnswerBatch(1).absent(0, false, 0, -5);
+    List<CrowdVerdict> crowds = List.of(new CrowdVerdict(hash, said), new CrowdVerdict(1, true));
+    byte[] reply = CODEC.encode(new Reply.Answers(7, 0, true, Trace.NONE, answers, 3, 9, crowds));
+
+    assertThat(read).startsWith(plain);
+    AskBatch heard = ((Request.Read) CODEC.decode(read)).asks();
+    assertThat(List.of(heard.isCrowded(0), heard.isCrowded(1))).containsExactly(false, true);
+    assertThat(reply)
+        .startsWith(CODEC.encode(new Reply.Answers(7, 0, true, Trace.NONE, answers, 3, 9)));
+    assertThat(((Reply.Answers) CODEC.decode(reply)).crowds()).isEqualTo(crowds);
+  }
+
+  @Property
   void keysInAFrameGetThePositionsAndHashesOfKeys(
       @ForAll List<@Chars({'{', '}', 'a', 'b'}) @StringLength(max = 30) String> names) {
     List<Key> keys = names.stream().map(Key::of).toList();

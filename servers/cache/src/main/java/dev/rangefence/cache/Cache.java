@@ -1,5 +1,8 @@
 package dev.rangefence.cache;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.rangefence.cache.crowds.Repeater;
 import dev.rangefence.cache.front.Front;
 import dev.rangefence.cache.handover.Donor;
 import dev.rangefence.cache.handover.HandoverMessage;
@@ -41,7 +44,9 @@ import dev.rangefence.store.Store;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +63,7 @@ public final class Cache {
   private final Loop firstLoop;
   private final Shared shared;
   private final Shards shards;
+  private final Map<Loop, Repeater> repeaters = new LinkedHashMap<>();
   private final Donor donor;
   private final Prefetcher prefetcher;
   private final @Nullable Front front;
@@ -92,6 +98,11 @@ public final class Cache {
             new Latencies("rangefence.cache.write.latency", meters, firstLoop.clock()));
     this.shards =
         new Shards(shared, loops, stores, settings.keySetBytes(), settings.listingBytes());
+    for (Loop loop : loops) {
+      repeaters.put(
+          loop,
+          new Repeater(loop, loops.size(), network, ownership, shared.leases(), shards::read));
+    }
     this.donor = new Donor(shared, shards, firstLoop);
     this.prefetcher =
         new Prefetcher(
@@ -140,7 +151,14 @@ public final class Cache {
         CacheMessage.PROTOCOL,
         loops,
         link ->
-            new ClientSession(link, network, cache.shared, cache.shards, cache.watchers, stats));
+            new ClientSession(
+                link,
+                network,
+                cache.shared,
+                cache.shards,
+                requireNonNull(cache.repeaters.get(link.loop())),
+                cache.watchers,
+                stats));
     server.serve(CacheMessage.REHEARSAL, loops, StandIn::new);
     server.serve(HandoverMessage.PROTOCOL, loops, cache.donor::accept);
     ownership.start(cache.new Changes());
@@ -199,6 +217,7 @@ public final class Cache {
         firstLoop,
         (_, failure) -> {
           if (failure == null) {
+            repeaters.values().forEach(Repeater::close);
             linger(left);
           } else {
             left.completeExceptionally(failure);
@@ -225,6 +244,7 @@ public final class Cache {
   public CompletableFuture<Void> close() {
     shared.ownership().close();
     prefetcher.close();
+    repeaters.values().forEach(Repeater::close);
     if (front != null) {
       front.close();
     }

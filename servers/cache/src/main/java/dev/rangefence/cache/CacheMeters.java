@@ -94,6 +94,7 @@ final class CacheMeters {
       case STORAGE_LISTINGS -> "Pages of listings read from storage";
       case REFUSED_WRITES -> "Writes refused, other than by a redirect";
       case STALLED_WRITES -> "Writes that storage had not answered after a second";
+      case REPEATED_READS -> "Reads of very hot keys that were answered in place of their owners";
     };
   }
 }

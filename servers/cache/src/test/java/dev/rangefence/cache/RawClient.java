@@ -14,6 +14,7 @@ import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Condition;
+import dev.rangefence.protocol.CrowdVerdict;
 import dev.rangefence.protocol.LentBytes;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.PageValue;
@@ -63,6 +64,8 @@ final class RawClient implements Receiver<CacheMessage> {
   int sharedValues;
   boolean takesLeases;
   boolean smallOnly;
+  boolean inCrowd;
+  final List<CrowdVerdict> verdicts = new ArrayList<>();
   int warrantyNanos;
   Duration lastWarranty = Duration.ZERO;
   int timeoutMillis = Request.Read.NO_TIMEOUT;
@@ -108,6 +111,10 @@ final class RawClient implements Receiver<CacheMessage> {
     List<Ask> asks =
         Arrays.stream(keys).map(key -> new Ask(Key.of(key), Version.ABSENT, false)).toList();
     return read(false, asks).stream().map(answer -> answer.thenApply(Answer::text)).toList();
+  }
+
+  CompletableFuture<Answer> answer(String key) {
+    return read(false, List.of(new Ask(Key.of(key), Version.ABSENT, false))).getFirst();
   }
 
   /** Asks for a lease, and says whether it got one. */
@@ -188,7 +195,12 @@ final class RawClient implements Receiver<CacheMessage> {
     List<CompletableFuture<Answer>> answers =
         asks.stream().map(_ -> new CompletableFuture<Answer>()).toList();
     AskBatch batch = new AskBatch(asks.size());
-    asks.forEach(ask -> batch.add(ask.key(), ask.held().value(), ask.wantsLease()));
+    for (Ask ask : asks) {
+      batch.add(ask.key(), ask.held().value(), ask.wantsLease());
+      if (inCrowd) {
+        batch.markCrowded();
+      }
+    }
     if (retrying) {
       batch.markRetried();
     }
@@ -199,6 +211,7 @@ final class RawClient implements Receiver<CacheMessage> {
         reply -> {
           Reply.Answers frame = (Reply.Answers) reply;
           lastLeaseNanos = frame.leaseNanos();
+          verdicts.addAll(frame.crowds());
           lastWarranty = Duration.ofNanos(frame.warrantyNanos());
           for (int row = 0; row < frame.answers().size(); row++) {
             if (!answers.get(frame.answers().index(row)).complete(answerOf(frame, row))) {

@@ -26,7 +26,15 @@ import org.junit.jupiter.api.BeforeEach;
 /** The stage for a story: servers A and B, storage, and a client. The test plays the controller. */
 abstract class Story {
   record Node(
-      CacheServer identity, ScriptedOwner owner, GatedStores stores, Cache cache, SimClock clock) {}
+      CacheServer identity,
+      ScriptedOwner owner,
+      GatedStores stores,
+      Cache cache,
+      SimProcess process) {
+    SimClock clock() {
+      return process.clock();
+    }
+  }
 
   final SimWorld world = new SimWorld(1);
   final MemoryStorage storage = new MemoryStorage();
@@ -64,7 +72,7 @@ abstract class Story {
             process,
             process,
             new CompositeMeterRegistry());
-    nodes.add(new Node(identity, owner, stores, cache, process.clock()));
+    nodes.add(new Node(identity, owner, stores, cache, process));
     return nodes.getLast();
   }
 

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /** Writers of a fronted table, and readers whose every answer must be one of its states. */
 final class FrontedLoad {
   static final String NAME = "t";
-  private static final List<Key> KEYS =
+  static final List<Key> KEYS =
       IntStream.range(0, 12).mapToObj(id -> Key.of(Fronted.PREFIX + NAME + "/" + id)).toList();
   private static final List<Bytes> VALUES =
       List.of(Fronted.NO_ROWS, Bytes.utf8("[1]"), Bytes.utf8("[2]"));

@@ -45,6 +45,12 @@ public final class Simulation {
   /** Under seeds this far from zero, clients also list so often that they lease the pages. */
   static final long LEASED_PAGES_FROM = 2_000_000;
 
+  /**
+   * Under the million seeds from here, and from here beyond {@link #FRONTED_FROM}, keys are
+   * crowded.
+   */
+  static final long CROWDS_FROM = 5_000_000;
+
   /** Under seeds this far from zero, the cluster also fronts a table. */
   static final long FRONTED_FROM = 50_000_000;
 
@@ -77,11 +83,19 @@ public final class Simulation {
         new Workload(
             cluster,
             hasEveryWayIn(seed),
-            Math.abs(seed) >= LEASED_PAGES_FROM,
+            Math.abs(seed) >= LEASED_PAGES_FROM && (!hasCrowds(seed) || seed % 8 == 0),
             recorder,
             tally,
             wrongAnswers);
+    if (hasCrowds(seed)) {
+      CrowdedSpells.start(
+          cluster, Math.abs(seed) >= FRONTED_FROM ? FrontedLoad.KEYS : workload.keys);
+    }
     nemesis = new Nemesis(cluster, workload, tally, seed < 0);
+  }
+
+  private static boolean hasCrowds(long seed) {
+    return Math.abs(seed) % FRONTED_FROM / 1_000_000 == CROWDS_FROM / 1_000_000;
   }
 
   static boolean hasEveryWayIn(long seed) {

@@ -15,6 +15,8 @@ import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Read leases where each link carries a few keys a second, as in a large cluster. */
@@ -51,7 +53,7 @@ class FanOutTest {
 
   @Test
   @ExpectedToFail(
-      value = "after each write of such a key, its owner is swamped until it is leased again",
+      value = "two servers are too few to share such a crowd, and are swamped after each write",
       withExceptions = AssertionError.class)
   void leasesRelieveTheOwnerOfACrowdsKeyThatIsWrittenOnceASecond() throws IOException {
     Shape shape = new Shape(300, 2, 1000, 10, 1, MESSAGES_PER_SECOND / 2, ofDays(1));
@@ -65,11 +67,8 @@ class FanOutTest {
     }
   }
 
-  /** Recalling all 300 takes this owner a sixth of its time, in stalls of 27 ms. */
+  /** Recalling all 300 itself would take this owner a sixth of its time, in stalls of 27 ms. */
   @Test
-  @ExpectedToFail(
-      value = "reads wait behind the recalls and renewals that each write causes",
-      withExceptions = AssertionError.class)
   void aCrowdReadsAKeyThatKeepsChangingWithin25Ms() throws IOException {
     Shape shape = new Shape(300, 2, 1000, 10, 1, 22_000, ofDays(1));
     try (Fleet fleet = new Fleet(shape, 1)) {
@@ -81,6 +80,41 @@ class FanOutTest {
 
       assertThat(figures.p99Millis()).isLessThan(25);
       assertThat(figures.writeP99Millis()).isLessThan(130);
+    }
+  }
+
+  /** The key is nearly twice what one server can answer. Without repeaters, the p99 is 500 ms. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 166, 1000})
+  void repeatersCarryACrowdsKeyHoweverOftenItIsWritten(int writePauseMillis) throws IOException {
+    Shape shape = new Shape(300, 8, 1000, 10, 1, MESSAGES_PER_SECOND / 2, ofDays(1));
+    try (Fleet fleet = new Fleet(shape, 1)) {
+      fleet.runFor(ofSeconds(1));
+      fleet.turnToOneKey(24);
+      fleet.keepWritingThatKey(ofMillis(writePauseMillis));
+
+      assertThat(fleet.runFor(ofSeconds(1)).p99Millis()).as("the onset").isLessThan(150);
+      Figures figures = fleet.runFor(ofMillis(1200));
+      assertThat(figures.p99Millis()).isLessThan(40);
+      assertThat(figures.writeP99Millis()).isLessThan(80);
+    }
+  }
+
+  @Test
+  void aQuietCrowdReadsItsCopiesAndDoesNotStallWhenItsKeyMovesOrIsWritten() throws IOException {
+    Shape shape = new Shape(300, 8, 1000, 10, 1, MESSAGES_PER_SECOND / 2, ofDays(1));
+    try (Fleet fleet = new Fleet(shape, 1)) {
+      fleet.runFor(ofSeconds(1));
+      fleet.turnToOneKey(24);
+      fleet.runFor(ofSeconds(2));
+      assertThat(fleet.runFor(ofSeconds(1)).localShare()).isGreaterThan(0.7);
+
+      fleet.moveThatKey();
+      assertThat(fleet.runFor(ofSeconds(3)).p99Millis()).isLessThan(25);
+      fleet.keepWritingThatKey(ofDays(1));
+      Figures figures = fleet.runFor(ofMillis(500));
+      assertThat(figures.p99Millis()).isLessThan(40);
+      assertThat(figures.writeP99Millis()).isLessThan(50);
     }
   }
 

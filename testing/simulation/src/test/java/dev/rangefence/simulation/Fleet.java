@@ -191,6 +191,15 @@ final class Fleet implements AutoCloseable {
     return Key.of("rewritten" + random.nextInt(50));
   }
 
+  void moveThatKey() {
+    String other =
+        cluster.caches.stream()
+            .filter(name -> !cluster.cache(name).owns(SOUGHT))
+            .findAny()
+            .orElseThrow();
+    admin.move(SOUGHT.position(), other);
+  }
+
   void stallOwnerOfThatKey(Duration time) {
     SimProcess owner =
         cluster.caches.stream()

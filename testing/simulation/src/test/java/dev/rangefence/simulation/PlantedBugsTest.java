@@ -195,6 +195,15 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withARecallThatARepeaterKeepsToItselfAClientReadsAStaleCopy() {
+    long from = Simulation.CROWDS_FROM;
+    assertCaught(
+        "ONE_INSTANT",
+        new Mutant("cache.crowds.RepeatedKey", "recallSubleases", CodeBuilder::return_),
+        LongStream.range(from, from + MAX_SEEDS));
+  }
+
+  @Test
   void withYoungAnswersNotConfirmedAReadIsTorn() {
     Mutant mutant = new Mutant("client.reads.Spans", "needsConfirming", Mutant::returnFalse);
     assertCaught("ONE_INSTANT", mutant);

@@ -57,6 +57,18 @@ class SimulationTest {
   }
 
   @Test
+  void everySeedWithCrowdedKeysKeepsThePromises() {
+    long from = Simulation.CROWDS_FROM;
+    List<Simulation.Result> all = new ArrayList<>(Simulate.run(from, 60));
+    all.addAll(Simulate.run(-from - 10, 10));
+    all.addAll(Simulate.run(Simulation.FRONTED_FROM + from, 5));
+    assertThat(all)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed " + result.seed()).isNull());
+    assertThat(all.stream().mapToLong(result -> result.tally().of("cache REPEATED_READS")).sum())
+        .isGreaterThan(10_000);
+  }
+
+  @Test
   void theSeedsReachTheHardCases() {
     Tally total = new Tally();
     results.forEach(result -> total.addAll(result.tally()));

@@ -289,13 +289,24 @@ public final class CopyTable {
    * reads count for half, since a run without a change may be chance.
    */
   public boolean wantsLease(Key key, int slot) {
+    return repays(
+        key,
+        slot,
+        leaseAccount.isInDebt() ? READS_TO_REPAY_A_RECALL_ALONE : READS_TO_REPAY_A_RECALL);
+  }
+
+  /** The same for a crowded key, whose writes wait for the slowest recall of many (R11). */
+  public boolean wantsLeaseInACrowd(Key key, int slot) {
+    return repays(key, slot, READS_TO_REPAY_A_RECALL_ALONE);
+  }
+
+  private boolean repays(Key key, int slot, float readsNeeded) {
     if (!leases || slot == CopySlots.NONE) {
       return false;
     }
     CopyShard shard = shardOf(key.hashCode());
     float earlier = shard.cells().readsPerVersion(shard.slots().cell(slot));
-    return Math.max(earlier, (shard.slots().reads(slot) - 1) / 2f)
-        >= (leaseAccount.isInDebt() ? READS_TO_REPAY_A_RECALL_ALONE : READS_TO_REPAY_A_RECALL);
+    return Math.max(earlier, (shard.slots().reads(slot) - 1) / 2f) >= readsNeeded;
   }
 
   /** Makes it quicker to {@link #countMiss}. */

@@ -10,6 +10,7 @@ import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.HandledRecalls;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Trace;
@@ -434,6 +435,9 @@ public final class Connection implements Receiver<CacheMessage> {
         spacing.asked(Trace.spacingNanos(call.trace), call.fastestNanos);
       }
       leases.extend(call, answers.leaseNanos());
+      if (!answers.crowds().isEmpty()) {
+        answers.crowds().forEach(listener::onCrowd);
+      }
       listener.onEpochSeen(this, answers.mapEpoch());
     } else if (reply instanceof Reply.Pong pong) {
       serverClock.heard(pong.time(), nowNanos);

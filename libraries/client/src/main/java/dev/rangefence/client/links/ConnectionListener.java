@@ -1,5 +1,6 @@
 package dev.rangefence.client.links;
 
+import dev.rangefence.protocol.CrowdVerdict;
 import dev.rangefence.protocol.map.MapUpdate;
 import java.util.OptionalLong;
 
@@ -20,6 +21,8 @@ public interface ConnectionListener {
 
   /** The copies of these keys must be out of use when this returns. */
   void onRecall(int[] keyHashes);
+
+  default void onCrowd(CrowdVerdict verdict) {}
 
   /** Asked once for each ping that would serve only to keep read leases alive. */
   boolean mayPingForLeases();

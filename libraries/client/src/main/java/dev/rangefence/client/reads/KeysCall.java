@@ -104,6 +104,11 @@ final class KeysCall extends Call {
     this.seat = scratch.fetches.seat(this);
   }
 
+  /** Its server, unless that is asked as a deputy or for one large value. */
+  @Nullable Connection ordinaryServer() {
+    return deputy || full() ? null : connection;
+  }
+
   /** Makes this a second read, for keys that their owner stays responsible for. */
   void markSecond() {
     responsible = false;
@@ -154,8 +159,14 @@ final class KeysCall extends Call {
     // In this order, a failed allocation cannot leave the two lists out of step.
     Want want = new Want(query, slot, refusals, held, key.hashCode(), place >= 0);
     wants.ensureCapacity(wants.size() + 1);
-    asks.add(key, offers ? copy.version : toConfirm, !deputy && copies.wantsLease(key, place));
+    boolean crowded = !deputy && reads.router().crowded().has(key);
+    boolean wantsLease =
+        crowded ? copies.wantsLeaseInACrowd(key, place) : !deputy && copies.wantsLease(key, place);
+    asks.add(key, offers ? copy.version : toConfirm, wantsLease);
     wants.add(want);
+    if (crowded) {
+      asks.markCrowded();
+    }
     if (query.hasPermit()) {
       asks.markRetried();
     }

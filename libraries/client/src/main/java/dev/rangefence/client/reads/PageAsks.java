@@ -29,6 +29,9 @@ public record PageAsks(long secret) {
       if (named.isRetried(index)) {
         asks.markRetried();
       }
+      if (named.isCrowded(index)) {
+        asks.markCrowded();
+      }
     }
     return new Request.ReadWithPages(secret, wantsAges, pages, read.withAsks(asks));
   }

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * is slow. Any answer is fresh, because its request left after the query began. So a key may be
  * asked for twice, and the first answer wins. For the same reason a key never joins a request that
  * has already left. It may {@linkplain KeysCall#tryFollow follow} one.
+ *
+ * <p>A crowded key goes to one of its repeaters instead (R11).
  */
 public final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
@@ -55,6 +57,7 @@ public final class Reads {
   private final KeysCall.Scratch scratch = new KeysCall.Scratch();
 
   private final Queue<Runnable> untold = new ArrayDeque<>();
+  private final Queue<Runnable> riders = new ArrayDeque<>();
   private final Queue<KeysCall> unsent = new ArrayDeque<>();
   private boolean flushDue;
 
@@ -145,13 +148,54 @@ public final class Reads {
     if (!query.needs(slot)) {
       return;
     }
+    if (refusals > 0 || !router.crowded().has(query.set().key(slot))) {
+      routeByOwner(query, slot, refusals, avoidOwner);
+    } else if (query.set().size() == 1) {
+      routeByRepeater(query, slot);
+    } else {
+      flushSoon();
+      riders.add(() -> routeByRepeater(query, slot)); // Once the other keys have their servers.
+    }
+  }
+
+  private void routeByRepeater(Query<?> query, int slot) {
+    if (!query.needs(slot)) {
+      return;
+    }
+    Key key = query.set().key(slot);
+    Connection repeater = router.crowded().has(key) ? repeaterFor(key) : null;
+    if (repeater == null) {
+      routeByOwner(query, slot, 0, false);
+    } else {
+      askFirst(repeater, query, slot, 0);
+    }
+  }
+
+  /** A key that rides in a request which leaves anyway costs no message. */
+  private @Nullable Connection repeaterFor(Key key) {
+    for (KeysCall call : unsent) {
+      Connection server = call.ordinaryServer();
+      if (server != null
+          && server.problem() == null
+          && router.crowded().isRepeater(server, key, router.map())) {
+        return server;
+      }
+    }
+    return router.crowded().ownRepeater(key, router.map());
+  }
+
+  private void askFirst(Connection server, Query<?> query, int slot, int refusals) {
+    ask(server, false, query, slot, refusals);
+    if (server.isSlow() || server.isMute()) {
+      askSecond(server, query, slot);
+    }
+  }
+
+  private void routeByOwner(Query<?> query, int slot, int refusals, boolean avoidOwner) {
     Key key = query.set().key(slot);
     Connection owner = router.owner(key);
     if (owner != null && owner.problem() == null && !avoidOwner) {
-      ask(owner, false, query, slot, refusals);
-      if (owner.isSlow() || owner.isMute()) {
-        askSecond(owner, query, slot);
-      }
+      askFirst(owner, query, slot, refusals);
       return;
     }
     Connection deputy = router.deputy(key);
@@ -282,6 +326,7 @@ public final class Reads {
         call.add(want.query(), want.slot(), key, want.refusals());
         want.letGo();
       } else if (key != null) {
+        router.crowded().set(key.hashCode(), false); // A repeater would only decline it again.
         route(want.query(), want.slot(), want.refusals(), false);
       }
     }
@@ -352,6 +397,9 @@ public final class Reads {
   private void flush() {
     flushDue = false;
     try {
+      while (!riders.isEmpty()) {
+        riders.remove().run();
+      }
       while (!untold.isEmpty()) {
         untold.remove().run();
       }
@@ -360,7 +408,7 @@ public final class Reads {
         unsent.remove().start();
       }
     } finally {
-      if (!unsent.isEmpty()) {
+      if (!unsent.isEmpty() || !riders.isEmpty()) {
         flushSoon();
       }
     }

@@ -15,6 +15,7 @@ import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.CrowdVerdict;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
@@ -44,6 +45,7 @@ public final class Router implements ConnectionListener {
   private final MapFollower maps;
   private final ClusterFollower cluster;
   private final NameAsker names;
+  private final CrowdedKeys crowded;
   private int ticks;
   private int opened;
 
@@ -72,6 +74,7 @@ public final class Router implements ConnectionListener {
     this.maps = new MapFollower(seeds, loop, connections, retries, outages);
     this.cluster = new ClusterFollower(network, loop, maps, this::onClusterChanged);
     this.names = new NameAsker(network, loop, connections);
+    this.crowded = new CrowdedKeys(loop, connections);
     network.alsoLookUpWith(names::ask);
   }
 
@@ -104,6 +107,10 @@ public final class Router implements ConnectionListener {
     if (keys > 0) {
       deputy.tell(new Request.Complaint(key.position(), keys));
     }
+  }
+
+  public CrowdedKeys crowded() {
+    return crowded;
   }
 
   public Outages outages() {
@@ -308,6 +315,11 @@ public final class Router implements ConnectionListener {
   @Override
   public void onRecall(int[] keyHashes) {
     recall.accept(keyHashes);
+  }
+
+  @Override
+  public void onCrowd(CrowdVerdict verdict) {
+    crowded.set(verdict.keyHash(), verdict.crowded());
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.rangefence.cache.front;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Futures;
-import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.ClusterId;
@@ -110,7 +109,7 @@ final class GenerationLease {
   /** The time is checked after the cap is in: a deadline from before that must end first. */
   private void begin(Standing answer) {
     shared.fronting().cap(() -> current.nanosLeft());
-    if (current.nanosLeft() > ReadLeaseHolder.TERM_NANOS) {
+    if (current.nanosLeft() > shared.leases().longestTermNanos()) {
       generation = answer.generation();
       shared.fronting().serve(generation, answer.kept());
     } else {

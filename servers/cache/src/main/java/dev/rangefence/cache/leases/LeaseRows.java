@@ -50,6 +50,10 @@ final class LeaseRows {
   /** Forbids new leases on {@code id}, and returns who is listed for it. */
   synchronized List<ReadLeaseHolder> block(long id) {
     common.set(id, null, common.get(id, null) + 1);
+    return holdersOf(id);
+  }
+
+  synchronized List<ReadLeaseHolder> holdersOf(long id) {
     return tableOf(id).holdersOf(id);
   }
 

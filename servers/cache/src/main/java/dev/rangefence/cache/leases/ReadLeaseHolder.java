@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReadLeaseHolder {
   public static final long TERM_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A repeater's must outlast those that it gives its own clients (R10). */
+  static final long REPEATERS_TERM_NANOS = 2 * TERM_NANOS;
+
   /** The client is told of this much less, in case its clock runs slower than ours. */
   private static final int DRIFT_MARGIN_PERCENT = 10;
 
@@ -58,7 +61,7 @@ public final class ReadLeaseHolder {
   private final Link<CacheMessage> link;
   private final Loop loop;
   private final Counters counters;
-  private final int salt;
+  private final int number;
 
   /** The ids of all held keys, oldest grant first, among some that have since been recalled. */
   private final LongQueue granted = new LongQueue();
@@ -74,6 +77,7 @@ public final class ReadLeaseHolder {
   private long recallsSent;
   private long expiryNanos;
   private long barredUntilNanos;
+  private volatile boolean repeater;
   private boolean closed;
   private boolean active;
   private boolean trimQueued;
@@ -83,18 +87,34 @@ public final class ReadLeaseHolder {
     this.link = link;
     this.loop = link.loop();
     this.counters = counters;
-    this.salt = table.nextSalt();
+    this.number = table.nextNumber();
     this.expiryNanos = loop.clock().nanos();
     this.barredUntilNanos = expiryNanos;
   }
 
-  int salt() {
-    return salt;
+  /** Its place in the order in which the holders were made. */
+  int number() {
+    return number;
   }
 
-  /** Counts a read that asks for no lease, and says whether it should get one even so (R5). */
-  public boolean isOffered(int hash, long ageNanos, long nowNanos) {
-    return table.sought().count(hash, nowNanos) && table.sought().hasSettled(hash, ageNanos);
+  /** A hash that is the same in each run of a seed. */
+  int salt() {
+    return Integer.reverse(number * 0x9E37_79B9);
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  public boolean isRepeater() {
+    return repeater;
+  }
+
+  public void becomeRepeater() {
+    if (!repeater) {
+      table.countRepeater(1);
+      repeater = true;
+    }
   }
 
   /**
@@ -133,8 +153,9 @@ public final class ReadLeaseHolder {
     if (isBarred(nowNanos)) {
       return 0;
     }
-    expiryNanos = nowNanos + TERM_NANOS;
-    return Math.min(TERM_NANOS, ownerNanosLeft) * (100 - DRIFT_MARGIN_PERCENT) / 100;
+    long termNanos = repeater ? REPEATERS_TERM_NANOS : TERM_NANOS;
+    expiryNanos = nowNanos + termNanos;
+    return Math.min(termNanos, ownerNanosLeft) * (100 - DRIFT_MARGIN_PERCENT) / 100;
   }
 
   /** For a reply to name, after {@link #extend} (R6). */
@@ -177,6 +198,14 @@ public final class ReadLeaseHolder {
   /** No reply will renew the leases now, so they are given up as soon as they lapse. */
   public void onClosed() {
     closed = true;
+    if (repeater) {
+      loop.schedule(REPEATERS_TERM_NANOS, () -> table.countRepeater(-1));
+    }
+  }
+
+  /** From any thread. Recalls the key at some time within {@code nanos}. */
+  void recallWithin(long nanos, long id) {
+    loop.execute(() -> loop.schedule(loop.random().nextLong(nanos), () -> recall(id)));
   }
 
   /**

@@ -35,13 +35,18 @@ public final class ReadLeases {
   /** One in so many holders may be barred at a time, and two in any case. */
   private static final int HOLDERS_PER_BAR = 8;
 
+  /** Recalling a crowd at once would stall its owner. */
+  private static final long GRADUAL_NANOS = 1_000_000_000;
+
   private final AtomicReferenceArray<@Nullable LeaseRows> bySlice =
       new AtomicReferenceArray<>(Slices.COUNT);
   private final long limitBytes;
   private final AtomicInteger activeHolders = new AtomicInteger();
   private final AtomicInteger holdersMade = new AtomicInteger();
+  private final AtomicInteger repeaters = new AtomicInteger();
   private final LongAdder count = new LongAdder();
   private final SoughtKeys sought = new SoughtKeys();
+  private final Crowds crowds = new Crowds(this);
   private final Warranties warranties;
   private final List<Long> barEndsNanos = new ArrayList<>();
 
@@ -56,6 +61,19 @@ public final class ReadLeases {
   /** Whatever waits for a recall here also outwaits these. */
   public Warranties warranties() {
     return warranties;
+  }
+
+  public SoughtKeys sought() {
+    return sought;
+  }
+
+  public Crowds crowds() {
+    return crowds;
+  }
+
+  /** Every lease that has been given so far ends within this time, unless it is extended. */
+  public long longestTermNanos() {
+    return repeaters.get() > 0 ? ReadLeaseHolder.REPEATERS_TERM_NANOS : ReadLeaseHolder.TERM_NANOS;
   }
 
   /**
@@ -83,6 +101,28 @@ public final class ReadLeases {
   public void recallKey(Key key) {
     block(key);
     unblock(key);
+  }
+
+  /** Recalls the key from the holders on {@code loop}, whose repeater has sublet it (R10). */
+  public CompletableFuture<Void> recallOn(Loop loop, Key key) {
+    long id = idOf(key);
+    return CompletableFuture.allOf(
+        rowsOf(id).holdersOf(id).stream()
+            .filter(holder -> holder.loop().equals(loop))
+            .map(holder -> holder.recall(id))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  void recallClientsGradually(long position, int hash) {
+    long id = idAt(position, hash);
+    rowsOf(id).holdersOf(id).stream()
+        .filter(holder -> !holder.isRepeater())
+        .forEach(holder -> holder.recallWithin(GRADUAL_NANOS, id));
+  }
+
+  int countHolders(long position, int hash) {
+    long id = idAt(position, hash);
+    return rowsOf(id).holdersOf(id).size();
   }
 
   /**
@@ -153,13 +193,13 @@ public final class ReadLeases {
     activeHolders.addAndGet(change);
   }
 
-  /** A hash for a new holder, which is the same in each run of a seed. */
-  int nextSalt() {
-    return Integer.reverse(holdersMade.incrementAndGet() * 0x9E37_79B9);
+  /** Counts a repeater that has come (+1), or whose leases have run out for good (-1). */
+  void countRepeater(int change) {
+    repeaters.addAndGet(change);
   }
 
-  SoughtKeys sought() {
-    return sought;
+  int nextNumber() {
+    return holdersMade.incrementAndGet();
   }
 
   /**

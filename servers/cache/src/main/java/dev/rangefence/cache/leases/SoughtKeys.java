@@ -8,7 +8,7 @@ package dev.rangefence.cache.leases;
  * <p>A slot has a key's hash, the period of its latest read, and a count that halves each period.
  * Any thread, with no synchronisation: a lost update only offers a lease a little later.
  */
-final class SoughtKeys {
+public final class SoughtKeys {
   private static final int SLOTS = 1024;
 
   /** A period is about 17 ms. */
@@ -31,7 +31,7 @@ final class SoughtKeys {
   private final boolean[] rewritten = new boolean[SLOTS];
 
   /** Takes the age of a sought key's answer, and says whether a lease is likely to pay. */
-  boolean hasSettled(int hash, long ageNanos) {
+  public boolean hasSettled(int hash, long ageNanos) {
     int at = hash & (SLOTS - 1);
     // Threads differ a little in their ages of one version.
     if (ageNanos < lastAgesNanos[at] / 2) {
@@ -42,7 +42,7 @@ final class SoughtKeys {
   }
 
   /** Counts a read, and says whether its key is sought. */
-  boolean count(int hash, long nowNanos) {
+  public boolean count(int hash, long nowNanos) {
     int at = hash & (SLOTS - 1);
     long slot = slots[at];
     int period = (int) (nowNanos >> PERIOD_SHIFT) << COUNT_BITS;

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.crowds.Repeater;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.flow.Decline;
@@ -52,6 +53,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private final MapWatchers watchers;
   private final StatsGatherer stats;
   private final ReadLeaseHolder holder;
+  private final Crowding crowding;
   private final ClientPauses pauses;
   private final Permission permission;
   private final RelayedPauses relayedPauses;
@@ -74,6 +76,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       Network network,
       Shared shared,
       Shards shards,
+      Repeater repeater,
       MapWatchers watchers,
       StatsGatherer stats) {
     this.link = link;
@@ -86,6 +89,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     this.pauses = new ClientPauses(shared.pauses(), link.loop());
     this.relayedPauses = new RelayedPauses(shared.ownership(), network, link.loop());
     this.holder = new ReadLeaseHolder(shared.leases(), link, shared.counters());
+    this.crowding = new Crowding(link, shared, holder, repeater);
     this.presence = new Presence(link.loop(), link::send);
     this.permission = new Permission(link, shared.ownership(), holder, this::endPauses);
   }
@@ -159,7 +163,8 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       }
       case Request.AwaitMap await -> awaitMap(call, await);
       case Request.Scan scan -> scan(call, scan);
-      case Request.CopyRead(Key key, int weight) -> shared.samples().recordCopyRead(key, weight);
+      case Request.CopyRead(Key key, int weight) -> crowding.onCopyRead(key, weight);
+      case Request.Repeating(Key key, int reads) -> crowding.onReport(key, reads);
       case Request.Hot hot -> sendHotKeys(call, hot);
       case Request.Stats _ ->
           stats.gather().thenAcceptAsync(all -> sendStats(call, all), link.loop());
@@ -329,6 +334,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   /** Rights can be taken away while a link is open, and its leases must then run out. */
   long extendLeases(long ownerNanosLeft) {
+    crowding.repeater().beforeExtension();
     return permission.mayRead() ? holder.extend(ownerNanosLeft) : 0;
   }
 
@@ -376,6 +382,10 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   Permission permission() {
     return permission;
+  }
+
+  Crowding crowding() {
+    return crowding;
   }
 
   ReadLeaseHolder holder() {

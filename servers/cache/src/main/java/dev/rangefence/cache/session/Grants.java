@@ -1,8 +1,10 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.crowds.RepeatedKey;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.reads.Ages;
 import dev.rangefence.cache.keys.reads.Hits;
+import dev.rangefence.cache.leases.SoughtKeys;
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskTable;
@@ -48,12 +50,35 @@ final class Grants {
     return (int) Ages.lessDrift(Math.min(nanos, leaseNanosLeft));
   }
 
-  /** R5. A key in a larger request costs this server too little to be worth counting. */
-  boolean isToLease(AskTable keys, int row, long ageNanos) {
-    return keys.wantsLease(row)
-        || (keys.size() <= FEW_KEYS
-            && request.takesLeases()
-            && session.holder().isOffered(keys.hash(row), ageNanos, startNanos));
+  /** Takes a read of a key that its client does not take for crowded (R11). */
+  void countPlainRead(AskTable keys, int row) {
+    session.crowding().onPlainRead(keys, row, isWorthCounting(), startNanos);
+  }
+
+  /** A key in a larger request costs this server too little. */
+  private boolean isWorthCounting() {
+    return request.asks().size() <= FEW_KEYS;
+  }
+
+  /** R5 and R11, for the key at {@code index} of the request. */
+  boolean isToLease(int index, int hash, boolean wanted, boolean isHit, long ageNanos) {
+    SoughtKeys sought = shared.leases().sought();
+    if (request.asks().isCrowded(index)) {
+      return wanted || (request.takesLeases() && sought.hasSettled(hash, ageNanos));
+    }
+    return (wanted
+            || (isHit
+                && isWorthCounting()
+                && request.takesLeases()
+                && sought.count(hash, startNanos)
+                && sought.hasSettled(hash, ageNanos)))
+        && !session.crowding().sendsAway(hash, startNanos);
+  }
+
+  /** R10. The key's recalls come on this loop, so one look is enough. */
+  boolean sublet(RepeatedKey repeated, long position, int hash, long version) {
+    return counted(
+        repeated.trySublet(version) && session.holder().register(position, hash, startNanos));
   }
 
   /** The second look is the one that counts: a write may have come and gone before registering. */

@@ -14,6 +14,7 @@ import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
@@ -187,6 +188,7 @@ final class Permission {
       case Request.Write write -> link.peer().may(Right.WRITE) && covers(write.transaction());
       case Request.Reserve _, Request.Relay _ -> link.peer().may(Right.WRITE);
       case Request.CopyRead sample -> mayRead(sample.key());
+      case Request.Repeating report -> link.peer().role() == Role.CACHE && mayRead(report.key());
       case Request.Hot _ -> mayReadEveryKey();
       case Request.Stats _ -> link.peer().mayLook();
       case Request.Ping _,

@@ -1,17 +1,13 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.crowds.RepeatedKey;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.keys.flow.Reader;
-import dev.rangefence.cache.keys.listings.ReadyPage;
-import dev.rangefence.cache.keys.reads.Ages;
 import dev.rangefence.cache.keys.reads.Hits;
-import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Splices;
 import dev.rangefence.core.time.Timer;
@@ -27,7 +23,6 @@ import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -58,6 +53,9 @@ final class ReadCall {
   /** Storage mostly answers sooner than this, which saves the receipt's message and wake-up. */
   private static final long RECEIPT_NANOS = 1_000_000;
 
+  /** A repeater's readers wait for the owner too, and a receipt each would double its messages. */
+  private static final long REPEATERS_RECEIPT_NANOS = 10_000_000;
+
   /** What a frame is made in. Each thread has one, so a hit makes no garbage. */
   private record Scratch(
       AskTable keys, AnswerBatch answers, WantedSpacing spacing, Splices splices) {
@@ -77,13 +75,14 @@ final class ReadCall {
   private final Request.Read request;
   private final AskBatch asks;
   private final AskedPages pages;
+  private final Rows rows;
   private final BitSet toLookUp;
   private Timer receipt = Timer.NONE;
   private int missesAllowed = Integer.MAX_VALUE;
   private int missesOut;
   private int nextSample;
-  private int unchanged;
   private boolean awaitingRoom;
+  private long receiptNanos = RECEIPT_NANOS;
   private boolean replied;
   private boolean timed;
   private long startNanos;
@@ -97,6 +96,7 @@ final class ReadCall {
     this.call = call;
     this.request = request;
     this.asks = request.asks();
+    this.rows = new Rows(session, request);
     this.toLookUp = new BitSet(asks.size());
   }
 
@@ -137,7 +137,7 @@ final class ReadCall {
     advance();
     if (!replied && !awaitingRoom) {
       receipt.cancel();
-      receipt = link.loop().schedule(RECEIPT_NANOS, this::sendReceipt);
+      receipt = link.loop().schedule(receiptNanos, this::sendReceipt);
     }
   }
 
@@ -194,43 +194,19 @@ final class ReadCall {
     int frameBytes = link.hasRoomFor(FRAME_BYTES) ? FRAME_BYTES : SCARCE_FRAME_BYTES;
     AskTable keys = table();
     AnswerBatch answers = SCRATCH.get().answers().clear();
-    for (; nextSample < keys.size(); nextSample += SAMPLE_ONE_IN) {
-      shared.samples().record(keys.copyKey(nextSample), SAMPLE_ONE_IN);
-    }
+    sample(keys);
     BitSet misses = new BitSet();
     int missCount = 0;
-    int pageCount = 0;
     long instantNanos = shared.clock().nanos();
     Grants grants = new Grants(session, request, startNanos);
     grants.warrant(keys, instantNanos);
     try (Hits hits = shared.hits()) {
-      int bytes = 0;
+      Frame frame = new Frame(session, keys, hits, grants, rows, answers, instantNanos);
       int index = toLookUp.nextSetBit(0);
-      while (index >= 0 && bytes < frameBytes && missesOut + missCount < missesAllowed) {
-        long place = pages.isAt(index) ? Entries.NOWHERE : hits.locate(keys, index);
-        long sinceNanos =
-            place == Entries.NOWHERE ? 0 : hits.sinceNanos(keys.position(index), place);
-        ReadyPage page = pages.ready(index, session.shards());
-        // S3: what another loop made after the frame's instant goes the way of a miss.
-        if (page != null && page.sinceNanos() - instantNanos <= 0) {
-          bytes += answerPage(answers, keys, index, page, grants, instantNanos);
-          pageCount++;
-        } else if (place == Entries.NOWHERE || sinceNanos - instantNanos > 0) {
+      while (index >= 0 && frame.bytes() < frameBytes && missesOut + missCount < missesAllowed) {
+        if (!tryHit(frame, index)) {
           misses.set(index);
           missCount++;
-        } else {
-          Entry entry = shared.entries().at(place);
-          long version = entry.versionValue();
-          long ageNanos = Ages.of(instantNanos, sinceNanos);
-          boolean leased =
-              grants.isToLease(keys, index, ageNanos) && grants.lease(keys, index, version, hits);
-          if (version == Version.ABSENT.value()) {
-            answers.absent(index, leased, ageNanos, hits.absence(keys, index, sinceNanos));
-          } else if (!answerWithNoValue(
-              answers, index, keys.heldVersion(index), version, entry.length(), leased, ageNanos)) {
-            answers.foundReady(index, leased, ageNanos, version, entry.answerAddress());
-            bytes += entry.length();
-          }
         }
         index = toLookUp.nextSetBit(index + 1);
       }
@@ -241,11 +217,7 @@ final class ReadCall {
           misses.set(answers.index(row));
         }
       } else if (answers.size() > 0) {
-        shared.counters().add(Count.HITS, answers.size() - pageCount);
-        shared.counters().add(Count.LISTING_HITS, pageCount);
-        // A warranty on a prefix would hold back no write under it.
-        int warrantyNanos = pageCount > 0 ? 0 : grants.warrantyNanos(answers, keys, leaseNanosLeft);
-        sendHits(answers, bytes, instantNanos, leaseNanosLeft, warrantyNanos);
+        sendHits(frame, answers, instantNanos, leaseNanosLeft);
       }
     }
     if (!misses.isEmpty()) {
@@ -253,60 +225,39 @@ final class ReadCall {
     }
   }
 
+  private boolean tryHit(Frame frame, int index) {
+    if (pages.isAt(index)) {
+      return frame.tryPage(index, pages);
+    }
+    return asks.isCrowded(index) ? frame.tryCrowdedKey(index) : frame.tryKey(index);
+  }
+
   /** While the values are still pinned. */
-  private void sendHits(
-      AnswerBatch answers, int bytes, long instantNanos, long leaseNanosLeft, int warrantyNanos) {
+  private void sendHits(Frame frame, AnswerBatch answers, long instantNanos, long leaseNanosLeft) {
+    shared.counters().add(Count.HITS, answers.size() - frame.pages());
+    shared.counters().add(Count.LISTING_HITS, frame.pages());
     long spacingNanos = SCRATCH.get().spacing().nanos(shared.clock(), instantNanos);
     long trace = Trace.withSpacing(promptTrace(), spacingNanos);
-    Reply frame = reply(answers, true, leaseNanosLeft, trace, warrantyNanos);
-    if (bytes < SPLICED_FRAME_BYTES) {
-      link.send(call, frame);
+    Reply reply = reply(answers, true, leaseNanosLeft, trace, frame.warrantyNanos(leaseNanosLeft));
+    if (frame.bytes() < SPLICED_FRAME_BYTES) {
+      link.send(call, reply);
     } else {
-      link.send(call, frame, SCRATCH.get().splices());
+      link.send(call, reply, SCRATCH.get().splices());
     }
   }
 
-  /** Returns the page's length, since it is hashed even if it is not sent. */
-  private int answerPage(
-      AnswerBatch answers,
-      AskTable keys,
-      int index,
-      ReadyPage page,
-      Grants grants,
-      long instantNanos) {
-    int length = page.value().length();
-    long version = pages.versionOf(page.value()).value();
-    long ageNanos = Ages.of(instantNanos, page.sinceNanos());
-    boolean leased =
-        keys.wantsLease(index) && grants.leasePage(keys.copyKey(index), page.offerStands());
-    if (!answerWithNoValue(
-        answers, index, keys.heldVersion(index), version, length, leased, ageNanos)) {
-      answers.found(index, leased, ageNanos, version, page.value());
+  /** A repeater reports its reads to the owner instead. */
+  private void sample(AskTable keys) {
+    for (; nextSample < keys.size(); nextSample += SAMPLE_ONE_IN) {
+      if (!isCrowded(nextSample)
+          || shared.ownership().tenureAt(keys.position(nextSample)) != null) {
+        shared.samples().record(keys.copyKey(nextSample), SAMPLE_ONE_IN);
+      }
     }
-    return length;
   }
 
-  /** Adds the answer and returns true, unless its value has to be sent. */
-  private boolean answerWithNoValue(
-      AnswerBatch answers,
-      int index,
-      long held,
-      long version,
-      int length,
-      boolean leased,
-      long ageNanos) {
-    if (version == held) {
-      unchanged++;
-      answers.unchanged(index, leased, ageNanos);
-    } else if (length >= Request.Read.LARGE_BYTES && request.smallOnly()) {
-      answers.large(index, length);
-    } else if (!link.hasRoomFor(length)) {
-      shared.counters().add(Count.SHED);
-      answers.declined(index, Refusal.OVERLOADED);
-    } else {
-      return false;
-    }
-    return true;
+  private boolean isCrowded(int index) {
+    return asks.isCrowded(index) && !pages.isAt(index);
   }
 
   private void dispatch(AskTable keys, BitSet misses, boolean mayWait) {
@@ -318,7 +269,16 @@ final class ReadCall {
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
       Key key = keys.copyKey(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
-      if (!owned && !request.deputy() && shared.ownership().isElsewhere(key, request.mapEpoch())) {
+      RepeatedKey repeated =
+          !owned && isCrowded(index) ? session.crowding().repeater().find(key) : null;
+      if (repeated != null && mayWait) {
+        missesOut++;
+        receiptNanos = REPEATERS_RECEIPT_NANOS;
+        repeated.read(new Miss(index, key, keys.heldVersion(index), keys.wantsLease(index)));
+      } else if (!owned
+          && !request.deputy()
+          && !isCrowded(index)
+          && shared.ownership().isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
       } else if (overBudget && !keys.isRetried(index)) {
@@ -355,8 +315,7 @@ final class ReadCall {
       long trace,
       int warrantyNanos) {
     noteReply();
-    shared.counters().add(Count.UNCHANGED, unchanged);
-    unchanged = 0;
+    rows.count();
     return new Reply.Answers(
         session.mapEpoch(),
         session.extendLeases(leaseNanosLeft),
@@ -364,7 +323,8 @@ final class ReadCall {
         trace,
         answers,
         session.holder().recallsSent(),
-        warrantyNanos);
+        warrantyNanos,
+        session.crowding().takeVerdicts());
   }
 
   /** For what is answered at once. Clients size their windows by the loop's delay. */
@@ -471,24 +431,23 @@ final class ReadCall {
     }
 
     void deliver(Stored stored, long ageNanos) {
-      Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
       AnswerBatch one = new AnswerBatch(1);
       Grants grants = new Grants(session, request, startNanos);
-      AskTable keys = alone();
       try (Hits hits = shared.hits()) {
-        long version = stored.version().value();
         boolean leased =
             isPage()
                 ? offerStands != null && grants.leasePage(key, offerStands)
-                : wantsLease && grants.lease(keys, 0, version, hits);
-        if (stored.version().isAbsent()) {
-          one.absent(index, leased, ageNanos, Absence.of(stored.version(), bound).encode());
-        } else if (!answerWithNoValue(
-            one, index, heldVersion, version, value.length(), leased, ageNanos)) {
-          one.found(index, leased, ageNanos, version, value);
-        }
+                : grants.isToLease(index, key.hashCode(), wantsLease, false, ageNanos)
+                    && lease(grants, stored.version().value(), hits);
+        rows.add(one, index, heldVersion, stored, bound, leased, ageNanos);
         send(one, hits.leaseNanosLeft(), trace());
       }
+    }
+
+    private boolean lease(Grants grants, long version, Hits hits) {
+      RepeatedKey repeated = isCrowded(index) ? session.crowding().repeater().find(key) : null;
+      return grants.lease(alone(), 0, version, hits)
+          || (repeated != null && grants.sublet(repeated, key.position(), key.hashCode(), version));
     }
 
     private AskTable alone() {

@@ -1,22 +1,19 @@
-package dev.rangefence.client.links;
-
-import dev.rangefence.protocol.CacheMessage;
-import dev.rangefence.protocol.Reply;
+package dev.rangefence.protocol;
 
 /**
  * Tells whether a recall on one link has been lost (R6). After that, a reply would renew a lease
  * that its server has forgotten, and the acknowledgement of a later recall would let the write
  * through at once.
  */
-final class HandledRecalls {
+public final class HandledRecalls {
   private long handled;
 
-  void countHandled() {
+  public void countHandled() {
     handled++;
   }
 
   /** Whether the server had sent more recalls before this message than have been handled. */
-  boolean showsLoss(long callNumber, CacheMessage message) {
+  public boolean showsLoss(long callNumber, CacheMessage message) {
     return recallsBefore(callNumber, message) > handled;
   }
 
