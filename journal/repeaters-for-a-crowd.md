@@ -1,6 +1,6 @@
 # Repeaters for a crowd
 
-Status: current. Evidence: real processes on one idle machine of 32 cores, the simulation of a fleet, a Spin model and seeds. It has not run on many machines.
+Status: built and found safe, but held back, since it is slower on full cores. Evidence: real processes on one idle machine of 32 cores, the simulation of a fleet, a Spin model and seeds. It has not run on many machines.
 
 ## The problem
 
@@ -81,7 +81,30 @@ In the simulation, 600 clients on 8 servers of 17,600 messages a second, with le
 | 6 times a second | 358 to 473 | 35; 7 | 361 to 492 | 17 to 22 |
 | 333 times a second | 458 to 577 | 72; 7 to 8 | 489 to 686 | 18 to 20 |
 
+## On full cores it loses
+
+The aim was to be no worse there. We ran 300 clients and 4 servers with storage and the controllers, all on four cores, with and without repeaters side by side. Leases were asked for from 16 reads. No answer was stale or torn, and nearly all runs had errors.
+
+| Writes; queries a second | Query p50 without, ms | With | Query p99 without, ms | With |
+|---|---|---|---|---|
+| 6; 12,000 | 1.3; 0.5; 1.1 | 42; 9.1; 6.3 | 148; 243; 291 | 537; 240; 152 |
+| 6; 24,000 | 9.1; 5.9; 3.7 | 123; 39; 23 | 424; 451; 350 | 881; 614; 426 |
+| 400; 12,000 | 108; 49; 64 | 153; 90; 108 | 795; 430; 457 | 758; 803; 479 |
+| 400; 24,000 | cut short; 122; 72 | 117; 745; 150 | cut short; 1,240; 412 | 1,110; 3,030; 2,620 |
+
+Repeaters add work in order to spread it, and here there is nowhere to spread it to. At 6 writes a second they also give up local reads: 11 to 31% of all, against 52 to 58%.
+
+## The independent test
+
+For half an hour it ran a crowd of 130 links on real processes, under kills, freezes, cuts and moves, also with TLS, a linked cache, fronted rows and withdrawn rights. Over 900,000 reads had no stale or torn answer, and no write was lost.
+It did not try a rolling upgrade, or judge the bound of 1 s for a dead repeater.
+
+It found the loss on full cores first: after all servers had been killed, 1,473 reads failed against 374, in one pair of runs. With an owner that was far from busy, on shared cores, the p99 was 9.4 ms against 4.4, and the servers took half as much CPU again.
+It suggested calling a key crowded only while its owner's loop is behind.
+
 ## What is left
+
+- **Full cores,** as above. The owner is behind there too, so that test alone will not do. What sets the useful case apart is that the owner is behind and the repeaters are not.
 
 - **The onset.** Each client learns of the crowd from one read at the owner, which is 600 reads in a few tens of milliseconds. On small servers that is the p99 above.
   We did not build hints that other servers push. By the timeline of the simulation, a repeater hears of the crowd when over half of the clients have already asked. An owner that told the repeaters itself might halve the onset, at the price of a message to every client for every crowd.
