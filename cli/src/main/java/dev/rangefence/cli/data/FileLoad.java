@@ -55,7 +55,8 @@ final class FileLoad implements Load.Filler {
     Load.run(
         target,
         timeout,
-        new Load.Plan(source, piece -> checked(piece).name(), files.size(), share, compression, null),
+        new Load.Plan(
+            source, piece -> checked(piece).name(), files.size(), share, compression, null),
         new Progress("imported", total),
         this);
   }
