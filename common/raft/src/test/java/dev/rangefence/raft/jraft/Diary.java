@@ -33,6 +33,7 @@ class Diary implements StateMachine<Diary.Line, Integer> {
   final List<String> prepared = new CopyOnWriteArrayList<>();
 
   volatile boolean failing;
+  volatile boolean failsToPrepare;
 
   volatile boolean readsHang;
   final AtomicInteger failures = new AtomicInteger();
@@ -55,6 +56,9 @@ class Diary implements StateMachine<Diary.Line, Integer> {
   @Override
   public CompletableFuture<?> prepare(Line line) {
     prepared.add(line.text());
+    if (failsToPrepare) {
+      throw new IllegalStateException("this machine is set to fail to prepare");
+    }
     return reading;
   }
 

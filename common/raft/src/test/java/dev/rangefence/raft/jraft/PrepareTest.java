@@ -1,6 +1,7 @@
 package dev.rangefence.raft.jraft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.raft.Outcome;
@@ -33,6 +34,22 @@ class PrepareTest {
       outcome.join();
       group.awaitAgreement();
       assertThat(leader.diary.lines).containsExactly("cold");
+    }
+  }
+
+  @Test
+  void aReadThatFailsHoldsUpNoApply() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode leader = group.holdTheLead();
+      leader.diary.failsToPrepare = true;
+      for (TestNode follower : group.others(leader)) {
+        follower.diary.reading = failedFuture(new IOException("the read fails"));
+      }
+
+      CompletableFuture<Outcome<Integer>> outcome = leader.submit("unread", 0);
+      group.await("the outcome", outcome::isDone);
+      assertThat(outcome.join()).isEqualTo(new Outcome.Applied<>(1));
+      group.awaitAgreement();
     }
   }
 

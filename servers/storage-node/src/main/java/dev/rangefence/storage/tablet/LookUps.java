@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.rangefence.core.Key;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.engine.NotInMemoryException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -112,17 +111,14 @@ final class LookUps {
     for (int from = 0; from < wanted.size(); from += each) {
       List<LookUp> part = wanted.subList(from, Math.min(from + each, wanted.size()));
       parts.add(lines.remove().thenRunAsync(() -> read(part, view), workers));
-      lines.add(parts.getLast());
+      lines.add(parts.getLast().exceptionally(_ -> null));
     }
     return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
         .whenComplete((_, _) -> view.close());
   }
 
+  /** After a failure the apply reads again, and so meets the fault where it stops the replica. */
   private static void read(List<LookUp> part, Engine.View view) {
-    try {
-      part.forEach(lookUp -> lookUp.readFrom(view));
-    } catch (UncheckedIOException _) {
-      // The apply reads again, and so meets the fault where it stops the replica.
-    }
+    part.forEach(lookUp -> lookUp.readFrom(view));
   }
 }

@@ -7,6 +7,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.engine.MemoryEngine;
 import dev.rangefence.storage.tablet.Rows.Head;
@@ -18,8 +19,11 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class EditsTest {
   private static final int KEYS = 4;
@@ -56,13 +60,13 @@ final class EditsTest {
     }
   }
 
-  /** A range that is deleted also empties the heads that are kept, so look-ups begin again. */
+  /** A load or a range's deletion empties the heads that are kept, so look-ups begin again. */
   @Test
   void aLookUpNeverOutlivesAChangeHoweverLateItFinishes() {
     Random random = new Random(1);
     for (int step = 1; step < 5000; step++) {
       Key key = key(random.nextInt(KEYS));
-      switch (random.nextInt(5)) {
+      switch (random.nextInt(6)) {
         case 0 -> edits.lookUpEarly(List.of(key, key(random.nextInt(KEYS))));
         case 1 -> Optional.ofNullable(lookUps.poll()).ifPresent(Runnable::run);
         case 2 -> assertThat(edits.head(key)).isEqualTo(expected.get(key));
@@ -70,6 +74,7 @@ final class EditsTest {
           edits.deleteRecords(Interval.at(key.position()));
           expected.remove(key);
         }
+        case 4 -> load(key, step);
         default -> put(key, step);
       }
       edits.commit();
@@ -102,6 +107,48 @@ final class EditsTest {
 
     engine.write(List.of(new Engine.DeleteRange(new byte[0], new byte[] {-1})));
     keys.forEach(key -> assertThat(restarted.head(key)).isEqualTo(expected.get(key)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadedKeyIsSeenThoughItWasAbsentWhenItWasLookedUp(boolean finishesFirst) {
+    edits.lookUpEarly(List.of(key(0)));
+    if (finishesFirst) {
+      finishLookUps();
+    }
+    load(key(0), 1);
+    edits.commit();
+    finishLookUps();
+
+    assertThat(edits.head(key(0))).isNotNull().isEqualTo(expected.get(key(0)));
+  }
+
+  @Test
+  void aReadThatFailsKeepsNoLaterOneFromTheWorkers() {
+    List<Key> keys = IntStream.range(0, 1000).mapToObj(EditsTest::key).toList();
+    AtomicInteger reads = new AtomicInteger();
+    Engine flaky =
+        new MemoryEngine(() -> {
+          if (reads.incrementAndGet() == 1) {
+            throw new IllegalStateException("the first read fails");
+          }
+        });
+    Edits cold = new Edits(flaky, lookUps::add);
+    CompletableFuture<Void> failed = cold.lookUpEarly(keys);
+    finishLookUps();
+    assertThat(failed).isDone();
+    cold.forgetLookUps();
+
+    int before = reads.get();
+    cold.lookUpEarly(keys);
+    finishLookUps();
+    assertThat(reads.get() - before).isEqualTo(keys.size());
+  }
+
+  private void load(Key key, int sequence) {
+    Version version = Version.of(new Token(1), sequence);
+    edits.putFresh(edits.withoutRecords(List.of(new Change(key, Bytes.EMPTY))), version);
+    expected.putIfAbsent(key, new Head(version, 0));
   }
 
   private void put(Key key, int sequence) {
