@@ -60,7 +60,7 @@ final class WriteWindowTest {
   void theOnlyWriterOfALargeFleetGetsAllOfStorage() {
     servers = 100;
 
-    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isGreaterThan(750);
+    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isBetween(750, 850);
   }
 
   /** After a first quick round, each takes 600 ms. Returns how many writes the last one held. */
@@ -84,6 +84,67 @@ final class WriteWindowTest {
   @Test
   void aDelayThatOthersCauseLeavesRoomForAFewLargeWrites() {
     assertThat(slowRounds(20, 20_000, false)).isBetween(20, 40);
+  }
+
+  /** Each write takes 600 ms and is followed at once by the next, and others wait in vain. */
+  private int surplus(int rounds) {
+    for (int round = 0; round < rounds; round++) {
+      nowNanos += 600 * MILLISECOND;
+      for (int left = out.size(); left > 0; left--) {
+        window.withdraw(window.await(0, COST, loop, () -> {}));
+        window.ended(out.remove().sent, 600 * MILLISECOND, true);
+        fill();
+      }
+    }
+    return out.size();
+  }
+
+  private void fill() {
+    while (!window.isFull()) {
+      out.add(new Out(window.send(COST, nowNanos), 0));
+    }
+  }
+
+  /** Has the window know storage as quick, and be full of writes that are no samples. */
+  private void crowd() {
+    fill();
+    window.ended(window.send(COST, nowNanos), MILLISECOND, true);
+    for (int left = out.size(); left > 0; left--) {
+      window.ended(out.remove().sent, MILLISECOND, true);
+    }
+    fill();
+  }
+
+  @Test
+  void aSurplusClosesItFurtherOnlyWhileThatMayHelp() {
+    servers = 20;
+    crowd();
+
+    assertThat(surplus(3)).isLessThan(5);
+    assertThat(surplus(3)).as("nearly 2 s later").isLessThan(5);
+    assertThat(surplus(26)).isGreaterThan(30);
+  }
+
+  @Test
+  void aSurplusTakesBackWhatQuickAnswersHadEarned() {
+    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isGreaterThan(800);
+    crowd();
+
+    assertThat(surplus(8)).isBetween(41, 55);
+  }
+
+  @Test
+  void writesThatFailGiveTheirRoomBack() {
+    servers = 100;
+    for (int i = 0; i < 1000; i++) {
+      WriteWindow.Sent sent = window.send(COST, nowNanos);
+      assertThat(window.isFull()).isTrue();
+      nowNanos += 5000 * MILLISECOND;
+      window.ended(sent, 5000 * MILLISECOND, false);
+      assertThat(window.isFull()).isFalse();
+    }
+
+    assertThat(flood(ahead -> MILLISECOND * ahead / 40)).isGreaterThan(750);
   }
 
   @Test
