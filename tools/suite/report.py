@@ -1,10 +1,16 @@
 """What a run prints, and the table that it leaves."""
 
+import re
 import textwrap
 from pathlib import Path
 
 from suite import evidence
 from suite.job import Outcome
+
+# Some CI services show only the last few KB, so the failures' messages come last and share this.
+RECAP_CHARACTERS = 2400
+SHORTEST_MESSAGE = 160
+STACK_FRAME = re.compile(r"^\s+(at |\.\.\. \d+ more).*", re.MULTILINE)
 
 
 def line(outcome: Outcome) -> str:
@@ -23,6 +29,15 @@ def save_table(outcomes: list[Outcome], began: float, file: Path) -> None:
     file.write_text("\n".join(rows) + "\n")
 
 
+def gist(failure: str, room: int) -> str:
+    """One line, with no stack frames. A message may have its point at either end."""
+    name, _, message = failure.partition("\n")
+    text = " ".join(STACK_FRAME.sub("", message).split())
+    if len(text) > room:
+        text = f"{text[: room // 2]} ... {text[-(room // 2) :]}"
+    return f"{name}: {text}"
+
+
 def summary(outcomes: list[Outcome], phases: dict[str, float]) -> str:
     failed = [each for each in outcomes if each.failures]
     lines = [""]
@@ -32,12 +47,13 @@ def summary(outcomes: list[Outcome], phases: dict[str, float]) -> str:
         for failure in each.failures[:5]:
             lines += [f"--- {each.job.name}", textwrap.indent(failure, "    "), ""]
         lines += [f"    {found}" for found in evidence.lines(each.log.parent)]
-    for each in failed:
-        lines += [line(each), f"    log: {each.log}"]
-        lines += [f"    {failure.splitlines()[0]}" for failure in each.failures]
+        lines.append(f"    log: {each.log}")
     lines += [f"{seconds:5.0f} s  {phase}" for phase, seconds in phases.items()]
     lines.append(f"{sum(phases.values()):5.0f} s  in all")
-    passed = sum(each.passed for each in outcomes)
     failures = sum(len(each.failures) for each in outcomes)
+    for each in failed:
+        room = max(SHORTEST_MESSAGE, RECAP_CHARACTERS // len(failed) // len(each.failures))
+        lines += [line(each), *(f"    {gist(failure, room)}" for failure in each.failures)]
+    passed = sum(each.passed for each in outcomes)
     skipped = sum(each.skipped for each in outcomes)
     return "\n".join([*lines, f"{passed} passed, {failures} failed, {skipped} skipped"])

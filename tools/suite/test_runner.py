@@ -31,7 +31,19 @@ class OutcomesTest(unittest.TestCase):
         outcome = self.outcome(f"echo '{REPORT}' >TEST-a.xml")
         lines = report.summary([outcome], {}).splitlines()
         self.assertEqual(lines[-1], "1 passed, 2 failed, 1 skipped")
-        self.assertEqual(lines[-5:-2], [f"    log: {outcome.log}", "    wrong", "    threw"])
+        self.assertEqual(lines[-3:-1], ["    wrong: expected 1", "    threw: no such file"])
+        self.assertIn(f"    log: {outcome.log}", lines)
+
+    def test_the_last_few_kb_have_each_failures_message_however_long_the_logs_are(self) -> None:
+        trace = "Error: torn\n" + "so " * 400 + "\nbut was 2\n" + "\tat A.b(A.java:1)\n" * 50
+        xml = f'<a><testcase name="race"><failure>{trace}</failure></testcase></a>'
+        logs = "for n in $(seq 20); do seq -f %0200g 50 >$n.log; done"
+        outcomes = [self.outcome(f"echo '{xml}' >TEST-a.xml; {logs}") for _ in range(4)]
+        outcomes.append(self.outcome("seq -f %0200g 50; echo the reason; exit 1"))
+        end = report.summary(outcomes, {"tests": 1})[-3000:]
+        self.assertEqual(end.count("race: Error: torn so"), 4)
+        self.assertEqual(end.count("so but was 2\n"), 4)
+        self.assertIn("the reason\n", end)
 
     def test_a_failure_shows_the_scenarios_report_and_the_end_of_each_log(self) -> None:
         check = '{"claim": "quick", "ok": false, "evidence": "4 s", "examples": []}'
