@@ -1,6 +1,7 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
@@ -112,6 +113,10 @@ final class GuardAudit {
   }
 
   private CompletableFuture<Void> askAbout(HeldRange range) {
+    if (range.refusedUpTo().isAbove(Token.NONE)) {
+      denied.add(range); // Storage has told a write as much, which put the range in line.
+      return CompletableFuture.completedFuture(null);
+    }
     return store
         .isGuardedFor(holder.get(), List.of(range.deed.interval()))
         .thenAccept(stands -> {

@@ -86,7 +86,8 @@ final class Holdings implements GuardInstaller.Listener {
     this.confirmations = confirmations;
     this.storageWatch = storageWatch;
     this.installer = new GuardInstaller(loop, store, this);
-    this.lostGuards = new LostGuards(loop, range -> wantToken(range, range.refusedUpTo()));
+    this.lostGuards =
+        new LostGuards(loop, range -> wantToken(range, range.refusedUpTo()), this::lacksGuardAt);
   }
 
   /** For any thread. */
@@ -145,6 +146,11 @@ final class Holdings implements GuardInstaller.Listener {
     if (!refused.isEmpty()) {
       loop.execute(() -> lostGuards.add(refused));
     }
+  }
+
+  private boolean lacksGuardAt(HeldRange former) {
+    HeldRange range = ranges.get(former.deed.interval().first());
+    return range != null && range.stage() == Stage.HELD && (range.wantsToken() || !range.guardIn());
   }
 
   void retireToken(long position, Token token) {
