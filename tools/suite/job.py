@@ -15,8 +15,9 @@ from suite.pressure import Gauge, Pressure
 
 CORES = sorted(os.sched_getaffinity(0))
 
-# Only a job that hangs takes so long. A smaller machine gets more time.
-LIMIT_SECONDS = 15 * 60 * max(1, 32 // len(CORES))
+# Only a job that hangs takes so long: the longest needs ten minutes, at the lowest priority.
+# A smaller machine gets more time.
+LIMIT_SECONDS = 30 * 60 * max(1, 32 // len(CORES))
 
 # How a test ends if it has met a known issue that shows only in some runs.
 MISSED_LIMIT = re.compile(r"Missed limit: (.*)")
