@@ -35,6 +35,11 @@ final class Wire extends ForwardingStore {
     final Map<Interval, Integer> groups = new HashMap<>();
     final Map<Interval, Token> highest = new HashMap<>();
 
+    /** If it is not zero, installs take turns, as on PostgreSQL, and each takes so long. */
+    Duration installTime = Duration.ZERO;
+
+    private CompletableFuture<?> lastInstall = CompletableFuture.completedFuture(null);
+
     int groupAt(long position) {
       return groups.getOrDefault(tabletAt(position), 0);
     }
@@ -150,7 +155,17 @@ final class Wire extends ForwardingStore {
     }
     Interval tablet = tabletAt(interval.first());
     tablets.highest.merge(tablet, token, Token::max);
-    return super.install(tablet.intersection(interval), token, holder)
+    return inTurn(() -> super.install(tablet.intersection(interval), token, holder))
         .thenCombine(installsAnswer, (result, _) -> result);
+  }
+
+  private <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> install) {
+    if (tablets.installTime.isZero()) {
+      return install.get();
+    }
+    tablets.lastInstall =
+        tablets.lastInstall.thenRunAsync(
+            () -> {}, task -> loop.schedule(tablets.installTime, task));
+    return tablets.lastInstall.thenCompose(_ -> install.get());
   }
 }
