@@ -10,12 +10,16 @@ Key = str | bytes
 Version = NewType("Version", str)
 """Names one state of a key, with a value or without. Every write of the key ends it for good."""
 
-Clause = tuple[bytes, bytes]
-"""One thing to read: GET, LIST or VALUES, and a key or prefix."""
+Clause = str
+"""One thing to read: G, L or V for GET, LIST or VALUES, and then a key or prefix.
+
+Text stays text, since a read that copies answer needs no bytes, and a str remembers its hash.
+"""
 
 Answers = dict[Clause, Any]
 """A value and its version for each GET, and a Listing for each other clause. None can change."""
 
+_VERBS = {"G": b"GET", "L": b"LIST", "V": b"VALUES"}
 _FRONTED_VERSIONS = range(0b11100 << 58, 0b11110 << 58)
 
 
@@ -99,24 +103,33 @@ class Listing:
         return f"<Listing of {len(self)} keys under {self.prefix!r}>"
 
 
-def clauses_of(
-    keys: Iterable[Key], prefixes: Iterable[Key], values: bool
-) -> tuple[list[Clause], list[Clause]]:
+def clauses_of(keys: Iterable[Key], prefixes: Iterable[Key], values: bool) -> list[Clause]:
     if isinstance(keys, (str, bytes)) or isinstance(prefixes, (str, bytes)):
         raise TypeError("expected several keys or prefixes, such as a list, not a single one")
-    kind = b"VALUES" if values else b"LIST"
-    return [(b"GET", to_bytes(key)) for key in keys], [(kind, to_bytes(it)) for it in prefixes]
+    clauses = []
+    for kind, names in ("G", keys), ("V" if values else "L", prefixes):
+        for name in names:
+            clauses.append(kind + (name if type(name) is str else to_text(to_bytes(name))))
+    return clauses
 
 
-def results_of(
-    gets: list[Clause], lists: list[Clause], answers: Answers
-) -> tuple[list[Entry], list[Listing]]:
-    return [Entry(*answers[clause]) for clause in gets], [answers[clause] for clause in lists]
+def words_of(clauses: Iterable[Clause]) -> list[bytes]:
+    return [word for it in clauses for word in (_VERBS[it[0]], to_bytes(it[1:]))]
+
+
+def results_of(clauses: list[Clause], answers: Answers) -> tuple[list[Entry], list[Listing]]:
+    entries, listings = [], []
+    for clause in clauses:
+        if type(answer := answers[clause]) is Listing:
+            listings.append(answer)
+        else:
+            entries.append(Entry(*answer))
+    return entries, listings
 
 
 def answers_of(clauses: Iterable[Clause], replies: list[Any]) -> Answers:
     return {
-        clause: _state_of(*reply) if clause[0] == b"GET" else Listing(clause[1], reply)
+        clause: _state_of(*reply) if clause[0] == "G" else Listing(to_bytes(clause[1:]), reply)
         for clause, reply in zip(clauses, replies, strict=True)
     }
 

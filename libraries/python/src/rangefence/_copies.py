@@ -5,13 +5,15 @@ write. In any doubt a copy does not count, and the gateway is asked.
 """
 
 import struct
+import sys
 import time
 from collections import OrderedDict
 from collections.abc import Generator, Iterable
+from dataclasses import dataclass
 from itertools import count
 from typing import Any, NamedTuple
 
-from rangefence._answers import Answers, Clause, Listing
+from rangefence._answers import Answers, Clause, Listing, to_text
 from rangefence._board import Board, Term
 from rangefence._errors import ReadError
 
@@ -29,7 +31,8 @@ _RECALL_BYTES = 100
 _serials = count()
 
 
-class Copy(NamedTuple):
+@dataclass(slots=True)
+class Copy:
     answer: Any
     ticket: int
     term: Term
@@ -37,7 +40,8 @@ class Copy(NamedTuple):
     size: int
 
 
-class Clocks(NamedTuple):
+@dataclass(slots=True)
+class Clocks:
     """How far the gateway's clocks are ahead of ours at most, and until when we go by that."""
 
     monotonic: int
@@ -149,7 +153,7 @@ class Copies:
     def forget(self, keys: Iterable[bytes]) -> None:
         if (shelf := self._shelf) is not None:
             for key in keys:
-                shelf.drop((b"GET", key))
+                shelf.drop("G" + to_text(key))
 
     def ask(
         self, verb: bytes, words: list[bytes]
@@ -221,4 +225,4 @@ def _size_of(clause: Clause, answer: Any) -> int:  # noqa: ANN401
         own = 2 * sum(map(len, answer._keys)) + _LISTED_KEY_BYTES * len(answer)
     else:
         own = len(answer[0] or b"")
-    return _COPY_BYTES + len(clause[1]) + own
+    return _COPY_BYTES + sys.getsizeof(clause) + own

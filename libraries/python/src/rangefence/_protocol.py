@@ -6,10 +6,19 @@ thrown their errors. The blocking client and that for asyncio differ only in how
 
 import time
 from collections.abc import AsyncIterator, Awaitable, Coroutine, Generator, Iterator
-from itertools import chain
-from typing import Any, NamedTuple, TypeVar
+from dataclasses import dataclass
+from typing import Any, TypeVar
 
-from rangefence._answers import Answers, Clause, Key, Version, answers_of, is_same, to_bytes
+from rangefence._answers import (
+    Answers,
+    Clause,
+    Key,
+    Version,
+    answers_of,
+    is_same,
+    to_bytes,
+    words_of,
+)
 from rangefence._copies import Copies, Sight
 from rangefence._errors import ConflictError, ReadError
 
@@ -17,6 +26,8 @@ T = TypeVar("T")
 Exchanges = Generator[list[bytes], Any, T]
 
 CLAUSES_IN_A_COMMAND = 1024
+
+_PLAIN = frozenset([type(None), bool, int, str, bytes, tuple, list, set, dict])
 
 
 def write(copies: Copies, *words: Key) -> Exchanges[Version]:
@@ -46,14 +57,15 @@ def read_at_once(copies: Copies, clauses: list[Clause]) -> Exchanges[Answers]:
         )
     if not asked:
         return {}
-    replies, offer = yield from copies.ask(b"RF.READ", [*chain(*asked)])
+    replies, offer = yield from copies.ask(b"RF.READ", words_of(asked))
     answers = answers_of(asked, replies)
     if offer is not None:
         copies.keep(offer, answers)
     return answers
 
 
-class Seen(NamedTuple):
+@dataclass(slots=True)
+class Seen:
     """What a snapshot knows. It is one value, so that no exception can part its pieces."""
 
     token: bytes
@@ -68,6 +80,14 @@ class Seen(NamedTuple):
 
     sight: Sight | None
     """Of the instant: that of the latest step, or else the snapshot's start."""
+
+    def has(self, clauses: list[Clause]) -> bool:
+        """Takes what copies can answer, and says whether all these are known now."""
+        if self.doubted:
+            return False
+        if self.sight is not None:
+            return self.sight.take(clauses, self.answers)
+        return all(map(self.answers.__contains__, clauses))
 
 
 class Run:
@@ -97,18 +117,12 @@ class Run:
             raise RuntimeError("a snapshot may be used only until its function has ended")
         if self._changed:
             raise ReadError("a key of the snapshot has changed; the read starts again", "conflict")
-        _, _, answers, doubted, sight = self._seen
-        if doubted:
-            return None
-        if sight is not None:
-            return answers if sight.take(clauses, answers) else None
-        return answers if all(clause in answers for clause in clauses) else None
+        seen = self._seen
+        return seen.answers if seen.has(clauses) else None
 
     def learn(self, clauses: list[Clause]) -> Exchanges[None]:
-        _, _, answers, doubted, sight = self._seen
-        if sight is not None and not doubted:
-            sight.take(clauses, answers)
-        new = [clause for clause in dict.fromkeys(clauses) if clause not in answers]
+        self._seen.has(clauses)
+        new = [clause for clause in dict.fromkeys(clauses) if clause not in self._seen.answers]
         while new or self._seen.doubted:
             part = (self._seen.doubted + new[:CLAUSES_IN_A_COMMAND])[:CLAUSES_IN_A_COMMAND]
             yield from self._step(part)
@@ -117,10 +131,10 @@ class Run:
     def _step(self, part: list[Clause]) -> Exchanges[None]:
         if time.monotonic() >= self._deadline:
             raise ReadError("the snapshot's time is up", "timeout")
-        token, remote, answers, _, _ = self._seen
+        token, remote, answers = self._seen.token, self._seen.remote, self._seen.answers
         mark = self._copies.mark()
         (token, earlier, replies), offer = yield from self._copies.ask(
-            b"RF.STEP", [token, *chain(*part)]
+            b"RF.STEP", [token, *words_of(part)]
         )
         added = answers_of(part, replies)
         if offer is not None:
@@ -149,7 +163,7 @@ class Run:
 
 def finished(result: T) -> T:
     """These are all true, whatever they would come to, and would read after the view has ended."""
-    if not isinstance(result, (Awaitable, Iterator, AsyncIterator)):
+    if type(result) in _PLAIN or not isinstance(result, (Awaitable, Iterator, AsyncIterator)):
         return result
     if isinstance(result, Coroutine):
         result.close()  # Or Python would also warn that it was never awaited.

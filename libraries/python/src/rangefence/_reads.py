@@ -29,8 +29,8 @@ class Reader(ABC):
         self, keys: Iterable[Key] = (), prefixes: Iterable[Key] = (), *, values: bool = False
     ) -> tuple[builtins.list[Entry], builtins.list[Listing]]:
         """Does get_all and list_all in one round trip."""
-        gets, lists = clauses_of(keys, prefixes, values)
-        return results_of(gets, lists, self._answer(gets + lists))
+        clauses = clauses_of(keys, prefixes, values)
+        return results_of(clauses, self._answer(clauses))
 
     @abstractmethod
     def _answer(self, clauses: builtins.list[Clause]) -> Answers: ...
