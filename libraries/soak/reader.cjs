@@ -1,13 +1,10 @@
 // As reader.py, for the Node client.
 const { openSync, readSync } = require("node:fs");
-const { pathToFileURL } = require("node:url");
-const { createClientPool } = require("redis");
+const { connect } = require("./walks.cjs");
 
 async function main() {
-  const { Client, ReadError } = await import(pathToFileURL(require.resolve("rangefence")));
-  const [url, floorsPath, groups] = process.argv.slice(3);
-  const pool = await createClientPool({ url }).on("error", () => {}).connect();
-  const client = new Client(pool, { timeout: 1000 });
+  const [floorsPath, groups] = process.argv.slice(2);
+  const readGroup = await connect();
   const floors = openSync(floorsPath, "r");
   const counts = { reads: 0, stale: 0, torn: 0, failed: 0 };
   process.stdin.resume().on("end", () => {
@@ -20,23 +17,14 @@ async function main() {
     for (;;) {
       const group = Math.floor(Math.random() * groups);
       readSync(floors, floor, 0, 1, group);
-      try {
-        const [two, one, names] = await client.snapshot(async (view) => {
-          const second = await view.get(`{b${group}}`);
-          await new Promise(setImmediate);
-          const [first, listing] = await Promise.all([
-            view.get(`{a${group}}`),
-            view.list(`{a${group}}/`),
-          ]);
-          return [Number(second.value), Number(first.value), listing.names];
-        });
+      const found = await readGroup(group);
+      if (found) {
+        const [one, two, names, rows] = found;
+        const rowFits = !rows || (rows.length === 1 && [one, two].includes(rows[0]));
         counts.reads++;
-        counts.stale += ((one - floor[0]) & 255) > 128;
-        counts.torn += ![0, 1].includes(one - two) || names.join() !== String(one);
-      } catch (error) {
-        if (!(error instanceof ReadError)) {
-          throw error;
-        }
+        counts.stale += [one, ...(rows ?? [])].some((it) => ((it - floor[0]) & 255) > 128);
+        counts.torn += ![0, 1].includes(one - two) || names.join() !== String(one) || !rowFits;
+      } else {
         counts.failed++;
         await new Promise(setImmediate);
       }

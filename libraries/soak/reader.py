@@ -1,10 +1,10 @@
 """Reads one group after another until its input ends, and prints what it has counted.
 
-A group has a counter under two tags, which the writer raises one after the other, and a listing
-that changes with the first. The file `floors` has the last number that was acknowledged for each.
+The file `floors` has the last number that was acknowledged for each group.
 """
 
 import asyncio
+import http.client
 import json
 import os
 import random
@@ -13,18 +13,17 @@ import signal
 import sys
 import threading
 from collections import Counter
+from collections.abc import Callable
+from functools import partial
 
 import rangefence
 import rangefence.asyncio
-import redis
-import redis.asyncio
-from rangefence import _board
+from walks import Found, connect, connect_later, walk, walk_later
 
-kind, url, floors_path, groups, plant = sys.argv[1:]
+floors_path, groups, kind, *port = sys.argv[1:]
 floors = os.open(floors_path, os.O_RDONLY)
 counts: Counter[str] = Counter()
 interruptible = False
-SETTINGS = {"socket_timeout": 1, "driver_info": redis.DriverInfo()}
 
 
 class Interruption(BaseException):
@@ -41,11 +40,13 @@ def begin() -> tuple[int, int]:
     return group, int.from_bytes(os.pread(floors, 1, group))
 
 
-def judge(floor: int, first: rangefence.Entry, second: rangefence.Entry, names: list[str]) -> None:
-    one, two = int(first.value), int(second.value)
+def judge(floor: int, found: Found) -> None:
+    one, two, names, rows = found
     counts["reads"] += 1
-    counts["stale"] += (one - floor) % 256 > 128
-    counts["torn"] += one - two not in (0, 1) or names != [str(one)]
+    counts["stale"] += any((it - floor) % 256 > 128 for it in [one, *(rows or [])])
+    counts["torn"] += (
+        one - two not in (0, 1) or names != [str(one)] or rows not in (None, [one], [two])
+    )
 
 
 def goes_on() -> bool:
@@ -56,18 +57,13 @@ def read(client: rangefence.Client, signalled: bool) -> None:
     global interruptible
     while goes_on():
         group, floor = begin()
-
-        def walk(view: rangefence.Reader, group: int = group) -> tuple:
-            first, second = view.get(f"{{a{group}}}"), view.get(f"{{b{group}}}")
-            return first, second, view.list(f"{{a{group}}}/").names
-
         try:
             try:
                 interruptible |= signalled
-                found = client.snapshot(walk)
+                found = client.snapshot(partial(walk, group=group))
             finally:
                 interruptible &= not signalled
-            judge(floor, *found)
+            judge(floor, found)
         except rangefence.ReadError:
             counts["failed"] += 1
         except Interruption:
@@ -78,27 +74,41 @@ def read(client: rangefence.Client, signalled: bool) -> None:
 async def read_in_task(client: rangefence.asyncio.Client) -> None:
     while goes_on():
         group, floor = begin()
-
-        async def walk(view: rangefence.asyncio.Reader, group: int = group) -> tuple:
-            names = (await view.list(f"{{a{group}}}/")).names
-            await asyncio.sleep(0)
-            return await view.get(f"{{a{group}}}"), await view.get(f"{{b{group}}}"), names
-
         try:
             async with asyncio.timeout(random.choice([0.001, 5])):
-                judge(floor, *await client.snapshot(walk))
+                judge(floor, await client.snapshot(partial(walk_later, group=group)))
         except (rangefence.ReadError, TimeoutError):
             counts["failed"] += 1
 
 
+def read_from_server() -> None:
+    server = http.client.HTTPConnection("127.0.0.1", int(port[0]))
+    while not select.select([sys.stdin], [], [], 0)[0]:
+        group, floor = begin()
+        try:
+            server.request("GET", f"/{group}")
+            reply = server.getresponse()
+        except ConnectionError:
+            server.close()
+            counts["not listening"] += 1
+            select.select([sys.stdin], [], [], 0.2)
+            continue
+        body = reply.read()
+        if reply.status != 200:
+            counts["crashed"] += 1
+        elif found := json.loads(body):
+            judge(floor, found)
+        else:
+            counts["failed"] += 1
+
+
 async def in_tasks() -> None:
-    client = rangefence.asyncio.Client(redis.asyncio.Redis.from_url(url, **SETTINGS))
+    client = connect_later()
     await asyncio.gather(*(read_in_task(client) for _ in range(4)))
 
 
-def in_threads() -> None:
-    client = rangefence.Client(redis.Redis.from_url(url, **SETTINGS))
-    threads = [threading.Thread(target=read, args=[client, False]) for _ in range(3)]
+def in_threads(work: Callable[[], None]) -> None:
+    threads = [threading.Thread(target=work) for _ in range(3)]
     for thread in threads:
         thread.start()
     for thread in threads:
@@ -108,13 +118,14 @@ def in_threads() -> None:
 def with_signals() -> None:
     signal.signal(signal.SIGALRM, interrupt)
     signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
-    read(rangefence.Client(redis.Redis.from_url(url, **SETTINGS)), True)
+    read(connect(), True)
     signal.setitimer(signal.ITIMER_REAL, 0)
 
 
-if plant == "recalls":
-    _board.Board.recalled = property(lambda _: set(), lambda *_: None)
-elif plant == "deadlines":
-    _board.Term.monotonic = _board.Term.wall = property(lambda _: 1 << 62, lambda *_: None)
-{"asyncio": lambda: asyncio.run(in_tasks()), "threads": in_threads, "signals": with_signals}[kind]()
+{
+    "asyncio": lambda: asyncio.run(in_tasks()),
+    "threads": lambda: in_threads(partial(read, connect(), False)),
+    "signals": with_signals,
+    "server": lambda: in_threads(read_from_server),
+}[kind]()
 print(json.dumps(counts))

@@ -1,6 +1,7 @@
 """Checks every read of Python and Node clients with copies, on a cluster of its own under faults.
 
-It needs the package rangefence in both languages. It exits with 1 if a read was stale or torn.
+It needs the package rangefence in both languages, gunicorn, gevent, uvicorn, psql and unshare.
+It exits with 1 if a read was stale or torn.
 """
 
 import argparse
@@ -16,27 +17,44 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import redis
 from rangefence import Batch, Client, RangefenceError
 
 HERE = Path(__file__).parent
+COMMAND = HERE / "../../bin/rangefence"
 GROUPS = 8
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--seconds", type=float, default=60)
-parser.add_argument("--port", default="6000")
+parser.add_argument("--port", type=int, default=6000, help="the first of 200")
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--only", default="", help="the faults whose names have this text")
-parser.add_argument("--plant", choices=["recalls", "deadlines"], help="what Python is to ignore")
+parser.add_argument("--plant", choices=["recalls", "deadlines"], default="", help="what to ignore")
+parser.add_argument("--front", default="", metavar="URL", help="a superuser's empty database")
 options = parser.parse_args()
 work = Path(tempfile.mkdtemp())
 readers: dict[str, subprocess.Popen] = {}
+servers: list[subprocess.Popen] = []
 over = threading.Event()
 
 
 def rangefence(*words: str, check: bool = True) -> bytes:
-    command = [HERE / "../../bin/rangefence", *words, "--dir", work / "cluster"]
+    command = [COMMAND, *words, "--dir", work / "cluster"]
     return subprocess.run(command, check=check, capture_output=True).stdout
+
+
+def sql(statement: str) -> None:
+    command = ["psql", options.front, "--set=ON_ERROR_STOP=1"]
+    subprocess.run(command, input=statement, text=True, check=True, stdout=subprocess.DEVNULL)
+
+
+def set_up_database() -> None:
+    sql("create role owner login; grant all on schema public to owner;")
+    sql(f"grant create on database {urlsplit(options.front).path[1:]} to owner;")
+    sql("set role owner; create table counters (g int, parity int, n int);")
+    sql(f"insert into counters select generate_series(0, {GROUPS - 1}), 0, 0;")
+    sql(subprocess.check_output([COMMAND, "front", "setup", "--role=owner"], text=True))
 
 
 def nodes() -> dict[str, dict]:
@@ -55,7 +73,9 @@ def advance(client: Client, group: int, floors: int) -> None:
         batch = Batch().put(first, str(number), if_version=one.version)
         batch.delete(old, if_version=gone.version).put(new, "", if_version=coming.version)
         client.commit(batch)
-        os.pwrite(floors, bytes([number % 256]), group)  # One byte cannot be read torn.
+    if options.front:
+        sql(f"update counters set n = {number}, parity = {number % 2} where g = {group};")
+    os.pwrite(floors, bytes([number % 256]), group)  # One byte cannot be read torn.
     client.put(second, str(number), if_version=two.version)
 
 
@@ -103,7 +123,9 @@ def strike(dice: random.Random, end: float) -> None:
         "kill the gateway again": lambda: kill(nodes()["gateway-1"]["pid"]),
     }
     faults = {name: fault for name, fault in faults.items() if options.only in name}
-    while faults:
+    if not faults:
+        parser.error(f"no fault has '{options.only}' in its name")
+    while True:
         for name, fault in faults.items():
             time.sleep(dice.uniform(1, 3))
             if time.monotonic() > end:
@@ -112,29 +134,59 @@ def strike(dice: random.Random, end: float) -> None:
             fault()
 
 
+def start_readers() -> None:
+    def start(name: str, *command: object) -> None:
+        pipe = subprocess.PIPE
+        readers[name] = subprocess.Popen([*map(str, command)], stdin=pipe, stdout=pipe)
+
+    python = [sys.executable, HERE / "reader.py", work / "floors", GROUPS]
+    node = ["node", HERE / "reader.cjs", work / "floors", GROUPS]
+    behind = ["unshare", "--user", "--map-root-user", "--time", "--monotonic=-60"]
+    start("threads", *python, "threads")
+    start("signals", *python, "signals")
+    start("asyncio", *python, "asyncio")
+    start("node", *node)
+    start("threads with another clock", *behind, *python, "threads")
+    start("node with another clock", *behind, *node)
+    served = {
+        "gunicorn": "served:wsgi -k gevent -w 2 --preload --log-level warning -b 127.0.0.1:{}",
+        "uvicorn": "served:asgi --workers 2 --lifespan off --log-level warning --port {}",
+        "node's cluster": "served.cjs {}",
+    }
+    for port, (name, words) in enumerate(served.items(), options.port + 190):
+        program = ["node"] if name.startswith("node") else [sys.executable, "-m", name]
+        servers.append(subprocess.Popen([*program, *words.format(port).split()], cwd=HERE))
+        start(name, *python, "server", port)
+
+
 def main() -> int:
     shape = ["--controllers=1", "--storage=1", "--cache=2", "--gateways=2"]
-    rangefence(
-        "cluster", "up", "--port", options.port, f"--set=gateway.board-folder={work}", *shape
-    )
+    address = urlsplit(options.front)
+    database = f"jdbc:postgresql://{address.hostname}:{address.port}{address.path}?user=owner"
+    settings = [f"--set=gateway.board-folder={work}"]
+    if options.front:
+        settings.append(f"--set=cache.front={database}")
+        set_up_database()
+    rangefence("cluster", "up", f"--port={options.port}", *settings, *shape)
+    if options.front:
+        columns = ["--table=counters", "--by=g,parity", "--columns=n"]
+        os.environ["RANGEFENCE_FRONT"] = database
+        rangefence("front", "add", "counters", *columns)
     near, far = ("redis://" + nodes()[f"gateway-{number}"]["address"] for number in (1, 2))
     writer = Client(redis.Redis.from_url(far, socket_timeout=5), copy_memory=0)
     floors = os.open(work / "floors", os.O_RDWR | os.O_CREAT)
     for group in range(GROUPS):
         advance(writer, group, floors)
-    for kind in "threads", "signals", "asyncio", "node":
-        program = ["node", "reader.cjs"] if kind == "node" else [sys.executable, "reader.py"]
-        words = [program[0], HERE / program[1], kind, near, work / "floors", str(GROUPS)]
-        readers[kind] = subprocess.Popen(
-            [*words, str(options.plant)], stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        )
+    os.environ.update(GATEWAY_URL=near, SOAK_PLANT=options.plant, SOAK_FRONTED=options.front)
+    start_readers()
     threading.Thread(target=write, args=[writer, floors], daemon=True).start()
     strike(random.Random(options.seed), time.monotonic() + options.seconds)
     over.set()
     counts = {kind: json.loads(it.communicate(timeout=60)[0]) for kind, it in readers.items()}
     print(*(f"{kind}: {counted}" for kind, counted in counts.items()), sep="\n")
     print("writes:", sum(int(writer.get(f"{{a{group}}}").value) for group in range(GROUPS)))
-    return any(it["stale"] or it["torn"] or not it["reads"] for it in counts.values())
+    wrong = "stale", "torn", "crashed"
+    return any(any(map(it.get, wrong)) or not it.get("reads") for it in counts.values())
 
 
 try:
@@ -142,5 +194,7 @@ try:
 finally:
     for reader in readers.values():
         reader.kill()
+    for server in servers:
+        server.terminate()
     rangefence("cluster", "down", check=False)
     shutil.rmtree(work)
