@@ -23,13 +23,19 @@ import org.HdrHistogram.Histogram;
  * realm's. Only a check that overlaps a change of its user may go by either state.
  */
 final class Checking {
-  private static final Duration BETWEEN_CHANGES = Duration.ofMillis(50);
+  static final Duration BETWEEN_CHANGES = Duration.ofMillis(50);
 
   /** A user is in the team, leaving, out, and joining. */
   private static final int STATES = 4;
 
   /** One run. The cores are those of the callers and of every server. */
-  record Figures(double p50Micros, double p99Micros, double perCoreSecond, long answers) {}
+  record Figures(
+      double p50Micros,
+      double p99Micros,
+      double perSecond,
+      double perCoreSecond,
+      long answers,
+      long gatewayCommands) {}
 
   private interface Asker {
     /** Returns the time that the answer took. */
@@ -97,7 +103,8 @@ final class Checking {
   private Figures run(int callers, Duration time, Asker asker)
       throws SQLException, WriteException, InterruptedException, ExecutionException {
     long cpuNanosBefore = cpuNanos();
-    long endNanos = System.nanoTime() + time.toNanos();
+    long startNanos = System.nanoTime();
+    long endNanos = startNanos + time.toNanos();
     Histogram all = new Histogram(3);
     try (ExecutorService threads = Executors.newFixedThreadPool(callers)) {
       List<Future<Histogram>> each = new ArrayList<>();
@@ -113,8 +120,10 @@ final class Checking {
     return new Figures(
         all.getValueAtPercentile(50) / 1e3,
         all.getValueAtPercentile(99) / 1e3,
+        all.getTotalCount() * 1e9 / (System.nanoTime() - startNanos),
         all.getTotalCount() * 1e9 / Math.max(1, cpuNanos() - cpuNanosBefore),
-        all.getTotalCount());
+        all.getTotalCount(),
+        0);
   }
 
   private static Histogram askUntil(long endNanos, int caller, Asker asker) throws SQLException {

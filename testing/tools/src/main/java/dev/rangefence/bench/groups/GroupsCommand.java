@@ -56,6 +56,17 @@ public final class GroupsCommand implements Callable<Integer> {
   /** The wrong answers include those of the warm-up. */
   record Row(Part part, String system, List<Figures> runs, long wrongAnswers) {}
 
+  private record Shape(Part part, String name, int processes, int callers) {}
+
+  private record Language(
+      String name, String program, String gateway, Realm realm, Catalogs keys, CatalogsInSql sql) {
+    Scripts start(int processes, int callers) throws IOException {
+      Scripts.Setup setup =
+          new Scripts.Setup(name, callers, gateway, sql.url(), CatalogsInSql.LOAD);
+      return new Scripts(program, setup, processes, realm);
+    }
+  }
+
   @Option(names = "--users", paramLabel = "N", description = "Users, each in about 11 groups.")
   int users = 10_000;
 
@@ -102,13 +113,13 @@ public final class GroupsCommand implements Callable<Integer> {
       names = "--python",
       paramLabel = "PROGRAM",
       description =
-          "Time the hot check from this Python too. It needs rangefence, psycopg2 and asyncpg.")
+          "Time the check from this Python too. It needs rangefence, psycopg2 and asyncpg.")
   @Nullable String python;
 
   @Option(
       names = "--node",
       paramLabel = "PROGRAM",
-      description = "Time the hot check from this Node too. It needs rangefence, redis and pg.")
+      description = "Time the check from this Node too. It needs rangefence, redis and pg.")
   @Nullable String node;
 
   @Option(names = "--json", description = "Print JSON instead of the table.")
@@ -154,6 +165,11 @@ public final class GroupsCommand implements Callable<Integer> {
         sql.fill(realm);
         systems.put("sql", sql);
       }
+      List<Language> languages =
+          sql == null ? List.of() : languages(programs, cluster, realm, keys, sql);
+      if (!languages.isEmpty()) {
+        rows.add(onColdCluster(languages.getFirst()));
+      }
       Checking warming = new Checking(realm, keys, users, tables);
       rows.add(
           new Row(
@@ -165,10 +181,7 @@ public final class GroupsCommand implements Callable<Integer> {
         progress().println("measuring " + part);
         rows.addAll(measure(part, realm, systems));
       }
-      if (!programs.isEmpty() && sql != null) {
-        String gateway = "redis://" + cluster.nodes(Role.GATEWAY).getFirst().address();
-        rows.addAll(fromScripts(programs, gateway, keys, sql, realm));
-      }
+      rows.addAll(fromScripts(languages));
       // Last, since the sharder answers this load with moves, which end the other client's leases.
       for (Part part : parts) {
         rows.addAll(measure(part, realm, Map.of("no copies", new CatalogsAsKeys(bare, pids))));
@@ -178,55 +191,78 @@ public final class GroupsCommand implements Callable<Integer> {
     return rows.stream().anyMatch(row -> row.wrongAnswers() > 0) ? 1 : 0;
   }
 
-  /** Each language has one caller, then {@link #CROWD} in one process, then as many processes. */
-  private List<Row> fromScripts(
-      Map<String, String> programs, String gateway, Catalogs keys, CatalogsInSql sql, Realm realm)
-      throws IOException {
-    record Shape(String name, int processes, int callers) {}
+  private static List<Language> languages(
+      Map<String, String> programs,
+      LocalCluster cluster,
+      Realm realm,
+      Catalogs keys,
+      CatalogsInSql sql) {
+    List<Language> languages = new ArrayList<>();
+    programs.forEach((name, program) -> {
+      String gateway = "redis://" + cluster.nodes(Role.GATEWAY).getFirst().address();
+      languages.add(new Language(name, program, gateway, realm, keys, sql));
+    });
+    return languages;
+  }
+
+  /** The first reads of the cluster and its gateway. No run is left out. */
+  private Row onColdCluster(Language language)
+      throws IOException, SQLException, WriteException, InterruptedException {
+    try (Scripts scripts = language.start(1, 1)) {
+      List<Figures> figures = new ArrayList<>();
+      while (figures.size() < runs) {
+        scripts.deal(users, tables);
+        figures.add(scripts.run(false, duration, language.keys));
+      }
+      return new Row(Part.ALL, language.name + ", cold cluster", figures, scripts.wrongAnswers());
+    }
+  }
+
+  /**
+   * For the hot check, each language has one caller, then {@link #CROWD} in one process, then as
+   * many processes. For any user and table it has one caller.
+   */
+  private List<Row> fromScripts(List<Language> languages)
+      throws IOException, SQLException, WriteException, InterruptedException {
     List<Shape> shapes =
         List.of(
-            new Shape("", 1, 1),
-            new Shape(", " + CROWD + " callers", 1, CROWD),
-            new Shape(", " + CROWD + " processes", CROWD, 1));
-    Scripts.HotSet hot = Scripts.HotSet.of(realm, HOT_USERS, HOT_TABLES);
+            new Shape(Part.HOT, "", 1, 1),
+            new Shape(Part.HOT, ", " + CROWD + " callers", 1, CROWD),
+            new Shape(Part.HOT, ", " + CROWD + " processes", CROWD, 1),
+            new Shape(Part.ALL, "", 1, 1));
     List<Row> rows = new ArrayList<>();
-    for (Shape shape : shapes) {
-      for (Map.Entry<String, String> each : programs.entrySet()) {
-        String name = each.getKey() + shape.name;
-        progress().println("measuring from " + name);
-        Scripts.Setup setup =
-            new Scripts.Setup(
-                each.getKey(),
-                shape.callers,
-                gateway,
-                sql.url(),
-                CatalogsInSql.LOAD,
-                hot.users(),
-                hot.tables());
-        try (Scripts scripts = new Scripts(each.getValue(), setup, shape.processes)) {
+    for (Shape shape : shapes.stream().filter(it -> parts.contains(it.part)).toList()) {
+      for (Language language : languages) {
+        progress().println("measuring " + shape.part + " from " + language.name + shape.name);
+        try (Scripts scripts = language.start(shape.processes, shape.callers)) {
           if (rows.isEmpty()) {
-            List<Figures> first = List.of(scripts.run(false, duration, keys));
-            rows.add(new Row(Part.HOT, name + ", cold gateway", first, scripts.wrongAnswers()));
-            scripts.run(false, warmUp, keys);
+            deal(scripts, shape.part);
+            scripts.run(false, warmUp, language.keys);
           }
-          rows.addAll(inTurns(scripts, name, keys, sql));
+          rows.addAll(inTurns(scripts, shape, language));
         }
       }
     }
     return rows;
   }
 
-  private List<Row> inTurns(Scripts scripts, String name, Catalogs keys, Catalogs sql)
-      throws IOException {
+  private void deal(Scripts scripts, Part part) throws IOException {
+    scripts.deal(part == Part.HOT ? HOT_USERS : users, part == Part.HOT ? HOT_TABLES : tables);
+  }
+
+  private List<Row> inTurns(Scripts scripts, Shape shape, Language language)
+      throws IOException, SQLException, WriteException, InterruptedException {
     List<Figures> byKeys = new ArrayList<>();
     List<Figures> bySql = new ArrayList<>();
     for (int run = 0; run <= runs; run++) {
-      byKeys.add(scripts.run(false, duration, keys));
-      bySql.add(scripts.run(true, duration, sql));
+      deal(scripts, shape.part);
+      byKeys.add(scripts.run(false, duration, language.keys));
+      bySql.add(scripts.run(true, duration, language.sql));
     }
+    String name = language.name + shape.name;
     return List.of(
-        new Row(Part.HOT, name, byKeys.subList(1, runs + 1), scripts.wrongAnswers()),
-        new Row(Part.HOT, name + ", sql", bySql.subList(1, runs + 1), scripts.wrongAnswers()));
+        new Row(shape.part, name, byKeys.subList(1, runs + 1), scripts.wrongAnswers()),
+        new Row(shape.part, name + ", sql", bySql.subList(1, runs + 1), scripts.wrongAnswers()));
   }
 
   /** Each system's first run only warms it up. */
@@ -263,8 +299,18 @@ public final class GroupsCommand implements Callable<Integer> {
               .writeValueAsString(Map.of("rows", rows)));
       return;
     }
-    String line = "%-8s %-26s %24s %24s %24s %11s %6s%n";
-    out.printf(line, "part", "system", "p50 µs", "p99 µs", "per core-second", "answers", "wrong");
+    String line = "%-8s %-26s %18s %20s %22s %22s %17s %11s %6s%n";
+    out.printf(
+        line,
+        "part",
+        "system",
+        "p50 µs",
+        "p99 µs",
+        "per second",
+        "per core-second",
+        "commands per 100",
+        "answers",
+        "wrong");
     for (Row row : rows) {
       out.printf(
           line,
@@ -272,7 +318,9 @@ public final class GroupsCommand implements Callable<Integer> {
           row.system(),
           ofEachRun(row, Figures::p50Micros),
           ofEachRun(row, Figures::p99Micros),
+          ofEachRun(row, Figures::perSecond),
           ofEachRun(row, Figures::perCoreSecond),
+          ofEachRun(row, run -> 100.0 * run.gatewayCommands() / run.answers()),
           row.runs().stream().mapToLong(Figures::answers).sum(),
           row.wrongAnswers());
     }

@@ -93,6 +93,11 @@ final class Realm {
     return new Membership(USER_IDS + user, GROUP_IDS + teamsOfUser[user][0]);
   }
 
+  /** A membership that changes no answer. */
+  Membership inGroupWithNoGrants(int user) {
+    return new Membership(USER_IDS + user, GROUP_IDS);
+  }
+
   boolean allows(int user, boolean inFirstTeam, int table) {
     int[] grantees = granteesOfTable[table];
     for (int i = inFirstTeam ? 0 : 1; i < teamsOfUser[user].length; i++) {

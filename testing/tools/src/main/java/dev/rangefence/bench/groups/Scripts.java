@@ -5,69 +5,50 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.bench.deploy.Usage;
 import dev.rangefence.bench.groups.Checking.Figures;
+import dev.rangefence.client.WriteException;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Processes in Python or Node, which time the hot check through a gateway or in SQL when told. */
+/**
+ * Processes in Python or Node, which time the check through a gateway or in SQL when told.
+ * Meanwhile one user after another joins and leaves a group that has no grants.
+ */
 final class Scripts implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
-
-  /** {@code allowed} has a 1 or a 0 for each table. */
-  record User(int id, String allowed) {}
-
-  record Table(int index, List<String> path, String properties) {}
-
-  /** The questions, and their right answers. */
-  record HotSet(List<User> users, List<Table> tables) {
-    static HotSet of(Realm realm, int users, int tables) {
-      List<Table> hot =
-          IntStream.range(0, Math.min(tables, realm.tables()))
-              .mapToObj(table -> {
-                Realm.Question it = realm.question(0, table);
-                List<String> path = List.of(it.catalog(), it.namespace(), it.table());
-                return new Table(table, path, realm.properties(table));
-              })
-              .toList();
-      return new HotSet(
-          IntStream.range(0, Math.min(users, realm.users()))
-              .mapToObj(user ->
-                  new User(
-                      realm.question(user, 0).user(),
-                      hot.stream()
-                          .map(table -> realm.allows(user, true, table.index) ? "1" : "0")
-                          .collect(Collectors.joining())))
-              .toList(),
-          hot);
-    }
-  }
+  private static final int QUESTIONS = 20_000;
 
   /** {@code callers} are the threads or tasks of each process. */
-  record Setup(
-      String language,
-      int callers,
-      String gateway,
-      String database,
-      String sql,
-      List<User> users,
-      List<Table> tables) {}
+  record Setup(String language, int callers, String gateway, String database, String sql) {}
+
+  /** {@code question} has a user and the three names of a table. */
+  record Case(List<Object> question, boolean allowed) {}
+
+  /** {@code properties} are by a table's own name. */
+  record Cases(List<Case> cases, Map<String, String> properties) {}
 
   record Order(boolean sql, double seconds) {}
 
-  record Report(double p50Micros, double p99Micros, long answers, long wrong) {}
+  /** {@code commands} are those that the gateway has taken meanwhile, from anybody. */
+  record Report(double p50Micros, double p99Micros, long answers, long wrong, long commands) {}
 
   private final String program;
+  private final Realm realm;
   private final List<Process> processes = new ArrayList<>();
+  private int users;
   private long wrongAnswers;
 
-  Scripts(String program, Setup setup, int count) throws IOException {
+  Scripts(String program, Setup setup, int count, Realm realm) throws IOException {
     this.program = program;
+    this.realm = realm;
     boolean node = setup.language.equals("node");
     String script =
         IOUtils.resourceToString(
@@ -84,16 +65,39 @@ final class Scripts implements AutoCloseable {
     return wrongAnswers;
   }
 
+  /** Gives the processes new questions, about the first so many users and tables. */
+  void deal(int firstUsers, int firstTables) throws IOException {
+    users = Math.min(firstUsers, realm.users());
+    List<Case> cases = new ArrayList<>();
+    Map<String, String> properties = new HashMap<>();
+    while (cases.size() < QUESTIONS) {
+      int user = ThreadLocalRandom.current().nextInt(users);
+      int table = ThreadLocalRandom.current().nextInt(Math.min(firstTables, realm.tables()));
+      Realm.Question it = realm.question(user, table);
+      boolean allowed = realm.allows(user, true, table);
+      cases.add(new Case(List.of(it.user(), it.catalog(), it.namespace(), it.table()), allowed));
+      if (allowed) {
+        properties.put(it.table(), realm.properties(table));
+      }
+    }
+    tellAll(new Cases(cases, properties));
+    hearAll();
+  }
+
   /** The percentiles are those of the slowest process. */
-  Figures run(boolean sql, Duration time, Catalogs system) throws IOException {
+  Figures run(boolean sql, Duration time, Catalogs system)
+      throws IOException, SQLException, WriteException, InterruptedException {
     long cpuNanosBefore = cpuNanos(system);
     tellAll(new Order(sql, time.toMillis() / 1e3));
-    List<Report> reports = new ArrayList<>();
-    for (Process process : processes) {
-      String line = process.inputReader(UTF_8).readLine();
-      if (line == null) {
-        throw failure(null);
+    for (long endNanos = System.nanoTime() + time.toNanos(); System.nanoTime() - endNanos < 0; ) {
+      int user = ThreadLocalRandom.current().nextInt(users);
+      for (boolean joins : List.of(true, false)) {
+        system.set(realm.inGroupWithNoGrants(user), joins);
+        Thread.sleep(Checking.BETWEEN_CHANGES);
       }
+    }
+    List<Report> reports = new ArrayList<>();
+    for (String line : hearAll()) {
       reports.add(JSON.readValue(line, Report.class));
     }
     wrongAnswers += reports.stream().mapToLong(Report::wrong).sum();
@@ -101,8 +105,22 @@ final class Scripts implements AutoCloseable {
     return new Figures(
         reports.stream().mapToDouble(Report::p50Micros).max().orElseThrow(),
         reports.stream().mapToDouble(Report::p99Micros).max().orElseThrow(),
+        answers * 1e9 / Math.max(1, time.toNanos()),
         answers * 1e9 / Math.max(1, cpuNanos(system) - cpuNanosBefore),
-        answers);
+        answers,
+        reports.stream().mapToLong(Report::commands).max().orElseThrow());
+  }
+
+  private List<String> hearAll() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Process process : processes) {
+      String line = process.inputReader(UTF_8).readLine();
+      if (line == null) {
+        throw failure(null);
+      }
+      lines.add(line);
+    }
+    return lines;
   }
 
   private long cpuNanos(Catalogs system) {

@@ -1,4 +1,4 @@
-// The check from Node, and its SQL. Its input is a setup and then orders, a line of JSON each.
+// The check from Node, and its SQL. Its input is lines of JSON: a setup, cases and orders.
 const { createInterface } = require("node:readline");
 const { pathToFileURL } = require("node:url");
 const pg = require("pg");
@@ -54,23 +54,23 @@ async function connectSql({ database, sql }) {
 }
 
 /**
- * @param {{ users: object[], tables: object[] }} setup
+ * @param {{ cases: object[], properties: object }} dealt
  * @param {Function[]} askers
  * @param {number} seconds
  */
-async function time({ users, tables }, askers, seconds) {
+async function time({ cases, properties }, askers, seconds) {
   const end = performance.now() + 1000 * seconds;
-  const any = (list) => list[Math.floor(Math.random() * list.length)];
+  let next = Math.floor(Math.random() * cases.length);
   const micros = [];
   let wrong = 0;
   await Promise.all(
     askers.map(async (ask) => {
       do {
-        const [user, table] = [any(users), any(tables)];
+        const { question, allowed } = cases[next++ % cases.length];
         const began = performance.now();
-        const answer = await ask([user.id, ...table.path]);
+        const answer = await ask(question);
         micros.push(1000 * (performance.now() - began));
-        wrong += answer !== (user.allowed[table.index] === "1" ? table.properties : null);
+        wrong += answer !== (allowed ? properties[question[3]] : null);
       } while (performance.now() < end);
     }),
   );
@@ -83,12 +83,22 @@ async function main() {
   const { Client } = await import(pathToFileURL(require.resolve("rangefence")));
   const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
   const setup = JSON.parse((await lines.next()).value);
-  const client = new Client(await createClientPool({ url: setup.gateway }).connect());
+  const pool = await createClientPool({ url: setup.gateway }).connect();
+  const client = new Client(pool);
+  const commands = async () => Number((await pool.info()).match(/commands_processed:(\d+)/)[1]);
   const bySql = await Promise.all(Array.from({ length: setup.callers }, () => connectSql(setup)));
   const byKeys = bySql.map(() => (question) => client.snapshot((view) => load(view, question)));
+  let dealt;
   for await (const line of lines) {
-    const { sql, seconds } = JSON.parse(line);
-    console.log(JSON.stringify(await time(setup, sql ? bySql : byKeys, seconds)));
+    const order = JSON.parse(line);
+    if (order.cases) {
+      dealt = order;
+      console.log();
+    } else {
+      const before = await commands();
+      const report = await time(dealt, order.sql ? bySql : byKeys, order.seconds);
+      console.log(JSON.stringify({ ...report, commands: (await commands()) - before }));
+    }
   }
   process.exit();
 }

@@ -1,12 +1,13 @@
-"""The check from Python, and its SQL. Its input is a setup and then orders, a line of JSON each."""
+"""The check from Python, and its SQL. Its input is lines of JSON: a setup, cases and orders."""
 
 import asyncio
+import itertools
 import json
 import random
 import statistics
 import sys
 import time
-from collections.abc import Awaitable, Callable, Generator
+from collections.abc import Awaitable, Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import asyncpg
@@ -65,21 +66,26 @@ async def load_later(view: rangefence.asyncio.Reader, question: Question) -> Ans
         return done.value
 
 
+def commands() -> int:
+    with redis.Redis.from_url(setup["gateway"]) as gateway:
+        return gateway.info()["total_commands_processed"]
+
+
 class Timing:
-    def __init__(self, seconds: float) -> None:
-        self.end = time.perf_counter() + seconds
+    def __init__(self, order: dict, cases: Iterator[tuple[Question, Answer]]) -> None:
+        self.sql, self.cases = order["sql"], cases
+        self.commands = commands()
+        self.end = time.perf_counter() + order["seconds"]
         self.micros: list[float] = []
         self.wrong = 0
 
     def questions(self) -> Generator[Question | None, Answer, None]:
         """Is sent the answer to each question, and times and checks it."""
-        while len(self.micros) < 2 or time.perf_counter() < self.end:
-            user, table = random.choice(setup["users"]), random.choice(setup["tables"])
-            began = time.perf_counter()
-            answer = yield user["id"], *table["path"]
+        while (began := time.perf_counter()) < self.end or len(self.micros) < 2:
+            question, right = next(self.cases)
+            answer = yield question
             self.micros.append((time.perf_counter() - began) * 1e6)
-            allowed = user["allowed"][table["index"]] == "1"
-            self.wrong += answer != (table["properties"] if allowed else None)
+            self.wrong += answer != right
         yield None
 
     def call(self, ask: Callable[[Question], Answer]) -> None:
@@ -95,7 +101,25 @@ class Timing:
     def report(self) -> None:
         cuts = statistics.quantiles(self.micros, n=100, method="inclusive")
         figures = {"p50Micros": cuts[49], "p99Micros": cuts[98], "answers": len(self.micros)}
-        print(json.dumps(figures | {"wrong": self.wrong}), flush=True)
+        figures |= {"wrong": self.wrong, "commands": commands() - self.commands}
+        print(json.dumps(figures), flush=True)
+
+
+def timings() -> Iterator[Timing]:
+    cases: list[tuple[Question, Answer]] = []
+    for line in map(json.loads, sys.stdin):
+        if "cases" in line:
+            cases = [
+                (
+                    tuple(it["question"]),
+                    line["properties"][it["question"][3]] if it["allowed"] else None,
+                )
+                for it in random.sample(line["cases"], len(line["cases"]))
+            ]
+            print(flush=True)
+        else:
+            yield (timing := Timing(line, itertools.cycle(cases)))
+            timing.report()
 
 
 def blocking() -> None:
@@ -118,10 +142,8 @@ def blocking() -> None:
 
     by_sql = [connect() for _ in range(setup["callers"])]
     with ThreadPoolExecutor(len(by_sql)) as threads:
-        for order in map(json.loads, sys.stdin):
-            timing = Timing(order["seconds"])
-            list(threads.map(timing.call, by_sql if order["sql"] else [by_keys] * len(by_sql)))
-            timing.report()
+        for timing in timings():
+            list(threads.map(timing.call, by_sql if timing.sql else [by_keys] * len(by_sql)))
 
 
 async def in_tasks() -> None:
@@ -135,11 +157,9 @@ async def in_tasks() -> None:
         return lambda question: query.fetchval(*question)
 
     by_sql = [await connect() for _ in range(setup["callers"])]
-    for order in map(json.loads, sys.stdin):
-        timing = Timing(order["seconds"])
-        askers = by_sql if order["sql"] else [by_keys] * len(by_sql)
+    for timing in timings():
+        askers = by_sql if timing.sql else [by_keys] * len(by_sql)
         await asyncio.gather(*map(timing.call_later, askers))
-        timing.report()
 
 
 if setup["language"] == "asyncio":
