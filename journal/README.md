@@ -251,6 +251,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Speaking Redis without inheriting its hazards](gateway.md) | Shipped |
 | [A write through the gateway carries its own condition](writes-carry-their-conditions.md) | Shipped |
 | [A read in steps through the gateway, and clients for Python and Node](a-read-in-steps-for-other-languages.md) | Shipped |
+| [One protocol for blocking Python and asyncio](one-protocol-for-blocking-python-and-asyncio.md) | Shipped |
+| [Copies in Python and Node](copies-in-python-and-node.md) | Shipped |
 | [Transactions in the gateway](transactions-in-the-gateway.md) | Shipped |
 | [Transactions that lose their connection, and Spring's lost errors](restarting-a-gateway.md) | Partly outdated |
 | [Stalled clients and the gateway's memory](gateway-memory.md) | Shipped |
