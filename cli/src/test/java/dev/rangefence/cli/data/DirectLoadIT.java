@@ -2,6 +2,7 @@ package dev.rangefence.cli.data;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.acceptance.Cli;
 import dev.rangefence.acceptance.Eventually;
@@ -67,6 +68,25 @@ class DirectLoadIT {
 
       assertThat(storageOf(cluster).put(LATE).join()).isFalse();
       assertHasFiles(cluster, 1);
+    }
+  }
+
+  /** The later cluster is closed and takes keys, and the loader's links have followed the disks. */
+  @Test
+  void aLoaderThatWakesInALaterClusterAddsNoKey() throws IOException {
+    try (LocalCluster cluster = LocalCluster.temporaryClosed(SMALL.withCount(Role.STORAGE, 1))) {
+      importShare(cluster, 1);
+      StorageLoad paused = storageOf(cluster);
+      assertThat(paused.put(List.of(changeOf(keyOf(1, 0)))).join()).isTrue();
+
+      cluster.killAll();
+      cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
+      cluster.upClosed();
+      importShare(cluster, 1);
+
+      assertThatThrownBy(paused.put(LATE)::join).hasMessageContaining("since this load began");
+      importShare(cluster, 2);
+      assertHasFiles(cluster, 2);
     }
   }
 
