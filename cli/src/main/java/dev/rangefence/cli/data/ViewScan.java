@@ -3,16 +3,12 @@ package dev.rangefence.cli.data;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.client.Page.Item;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Causes;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -21,16 +17,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Every key of a view, with its value, in order and in batches.
  *
- * <p>One thread lists the keys, and cuts them into <em>slices</em> whose values others fetch side
- * by side. A slice is cut to about one reply, going by the latest values. One that turns out larger
- * waits for its turn, so the memory is bounded whatever the values are.
+ * <p>One thread cuts the listed keys into <em>slices</em>, whose values others fetch side by side.
+ * A slice is cut to about one reply, going by the latest values. One that turns out larger waits
+ * for its turn, so the memory is bounded whatever the values are.
  *
  * @param <T> what the fetching threads make of a batch
  */
 final class ViewScan<T> implements AutoCloseable {
   private static final int BATCHES_PER_SLICE = 2;
 
-  private final Function<Cursor, Page> keys;
+  private final KeyListing keys;
   private final Function<List<Key>, List<Stored>> values;
   private final Function<List<Item>, T> maker;
   private final ExecutorService pool;
@@ -44,12 +40,12 @@ final class ViewScan<T> implements AutoCloseable {
       Function<List<Key>, List<Stored>> values,
       Function<List<Item>, T> maker,
       int threads) {
-    this.keys = keys;
     this.values = values;
     this.maker = maker;
-    pool = Executors.newFixedThreadPool(threads + 1, Thread.ofPlatform().daemon().factory());
+    pool = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    this.keys = new KeyListing(keys, pool);
     slices = new Conveyor<>(threads);
-    pool.execute(() -> slices.feed(this::list));
+    pool.execute(() -> slices.feed(this::cut));
   }
 
   /** What was made of the next batch, which is never empty. Null after the last. */
@@ -62,10 +58,9 @@ final class ViewScan<T> implements AutoCloseable {
     return batch;
   }
 
-  private void list(Conveyor<Conveyor<T>> into) throws InterruptedException {
-    for (Cursor cursor = Cursor.over(Interval.ALL); cursor != null; ) {
-      Page page = keys.apply(cursor);
-      List<Key> left = page.entries().stream().map(Page.Entry::key).toList();
+  private void cut(Conveyor<Conveyor<T>> into) throws InterruptedException {
+    for (List<Key> page = keys.next(); page != null; page = keys.next()) {
+      List<Key> left = page;
       while (!left.isEmpty()) {
         List<Key> some = left.subList(0, Math.min(keysPerSlice, left.size()));
         Conveyor<T> slice = new Conveyor<>(BATCHES_PER_SLICE);
@@ -73,7 +68,6 @@ final class ViewScan<T> implements AutoCloseable {
         pool.execute(() -> slice.feed(_ -> fetch(some, slice)));
         left = left.subList(some.size(), left.size());
       }
-      cursor = page.next();
     }
   }
 
@@ -95,55 +89,5 @@ final class ViewScan<T> implements AutoCloseable {
   @Override
   public void close() {
     pool.shutdownNow();
-  }
-
-  /** Takes a few items at a time from one thread to another, and then their end or a failure. */
-  private static final class Conveyor<E> {
-    private final BlockingQueue<Handed<E>> ready;
-
-    private record Handed<E>(@Nullable E item, @Nullable Throwable failure) {}
-
-    interface Feeder<E> {
-      void fill(Conveyor<E> conveyor) throws InterruptedException;
-    }
-
-    Conveyor(int capacity) {
-      ready = new ArrayBlockingQueue<>(capacity);
-    }
-
-    void put(E item) throws InterruptedException {
-      ready.put(new Handed<>(item, null));
-    }
-
-    void feed(Feeder<E> feeder) {
-      try {
-        ready.put(new Handed<>(null, failureOf(feeder)));
-      } catch (InterruptedException closed) {
-        Thread.currentThread().interrupt();
-      }
-    }
-
-    private @Nullable Throwable failureOf(Feeder<E> feeder) throws InterruptedException {
-      try {
-        feeder.fill(this);
-        return null;
-      } catch (RuntimeException | Error e) {
-        return e;
-      }
-    }
-
-    /** Null at the end. */
-    @Nullable E take() {
-      try {
-        Handed<E> handed = ready.take();
-        if (handed.failure() != null) {
-          throw Causes.unchecked(handed.failure());
-        }
-        return handed.item();
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new IllegalStateException("the export was interrupted", e);
-      }
-    }
   }
 }

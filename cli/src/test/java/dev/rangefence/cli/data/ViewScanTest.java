@@ -61,6 +61,35 @@ class ViewScanTest {
   }
 
   @Test
+  void laterKeysAreListedWhileTheFirstAreAwaited() {
+    CompletableFuture<Void> laterAsked = new CompletableFuture<>();
+    Function<Cursor, Page> pages =
+        cursor -> {
+          if (cursor.interval().first() == Long.MIN_VALUE) {
+            laterAsked.join();
+          } else {
+            laterAsked.complete(null);
+          }
+          return page(cursor);
+        };
+
+    assertThat(scan(pages, ViewScanTest::valuesOf, 1)).isEqualTo(itemsOf(KEYS));
+  }
+
+  @Test
+  void aListingThatFailsEndsTheScanAndIsNotPassedOver() {
+    Function<Cursor, Page> pages =
+        cursor -> {
+          if (cursor.interval().last() == Long.MAX_VALUE) {
+            throw new IllegalStateException("the view is lost");
+          }
+          return page(cursor);
+        };
+
+    assertThatThrownBy(() -> scan(pages, ViewScanTest::valuesOf, 4)).hasMessage("the view is lost");
+  }
+
+  @Test
   void aReadThatFailsEndsTheScanAndIsNotPassedOver() {
     Function<List<Key>, List<Stored>> values =
         keys -> {
@@ -95,9 +124,13 @@ class ViewScanTest {
   }
 
   private static List<Item> scan(Function<List<Key>, List<Stored>> values, int threads) {
+    return scan(ViewScanTest::page, values, threads);
+  }
+
+  private static List<Item> scan(
+      Function<Cursor, Page> pages, Function<List<Key>, List<Stored>> values, int threads) {
     List<Item> all = new ArrayList<>();
-    try (ViewScan<List<Item>> scan =
-        new ViewScan<>(ViewScanTest::page, values, it -> it, threads)) {
+    try (ViewScan<List<Item>> scan = new ViewScan<>(pages, values, it -> it, threads)) {
       for (List<Item> batch = scan.next(); batch != null; batch = scan.next()) {
         all.addAll(batch);
       }
@@ -107,7 +140,12 @@ class ViewScanTest {
 
   private static Page page(Cursor cursor) {
     int from = cursor.after() == null ? 0 : KEYS.indexOf(cursor.after()) + 1;
-    List<Key> keys = KEYS.subList(from, Math.min(KEYS.size(), from + 1000));
+    List<Key> keys =
+        KEYS.stream()
+            .skip(from)
+            .filter(key -> cursor.interval().contains(key.position()))
+            .limit(100)
+            .toList();
     return new Page(
         keys.stream().map(key -> new Page.Entry(key, VERSION, Bytes.EMPTY)).toList(),
         keys.isEmpty() ? null : cursor.past(keys.getLast()));
