@@ -126,13 +126,16 @@ final class FileSorter {
     private final int number;
     private final int threads;
     private final ExecutorService pool;
-    private final Queue<CompletableFuture<Sorted>> underWay = new ArrayDeque<>();
+    private final Queue<CompletableFuture<Void>> underWay = new ArrayDeque<>();
     private final MessageDigest ofBytes = DigestUtils.getSha256Digest();
     private final MessageDigest ofEntries = DigestUtils.getSha256Digest();
     private final ExportEnds ends = new ExportEnds();
     private final List<Run> runs = new ArrayList<>();
     private final boolean hashed;
     private long entries;
+
+    /** Stretches are noted in order, but not by the reading thread, since each fills a core. */
+    private CompletableFuture<Void> lastNoted = CompletableFuture.completedFuture(null);
 
     Pass(ImportFile file, int number, boolean hashed, int threads) {
       ImportFile.Opener opener = () -> new DigestInputStream(file.opener().open(), ofBytes);
@@ -198,14 +201,19 @@ final class FileSorter {
 
     private void begin(IOSupplier<Sorted> job) throws IOException {
       if (underWay.size() == threads) {
-        collectOldest();
+        awaitOldest();
       }
-      underWay.add(CompletableFuture.supplyAsync(() -> Uncheck.get(job), pool));
+      lastNoted =
+          lastNoted.thenAcceptBothAsync(
+              CompletableFuture.supplyAsync(() -> Uncheck.get(job), pool),
+              (_, sorted) -> note(sorted),
+              pool);
+      underWay.add(lastNoted);
     }
 
     private CheckedFile finish() throws IOException {
       while (!underWay.isEmpty()) {
-        collectOldest();
+        awaitOldest();
       }
       HexFormat hex = HexFormat.of();
       return new CheckedFile(
@@ -215,16 +223,18 @@ final class FileSorter {
           List.copyOf(runs));
     }
 
-    private void collectOldest() throws IOException {
-      Sorted sorted;
+    private void awaitOldest() throws IOException {
       try {
-        sorted = underWay.remove().join();
+        underWay.remove().join();
       } catch (CompletionException e) {
         if (e.getCause() instanceof UncheckedIOException failure) {
           throw failure.getCause();
         }
         throw Causes.unchecked(requireNonNull(e.getCause()));
       }
+    }
+
+    private void note(Sorted sorted) {
       runs.add(sorted.run());
       entries += sorted.entries();
       ofEntries.update(sorted.hashed());
