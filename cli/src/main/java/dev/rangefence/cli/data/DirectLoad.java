@@ -23,41 +23,47 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /** Writes a load's sorted keys straight to storage's leaders, and has those sum them up (I11). */
 final class DirectLoad {
   /** Enough to keep a group's log busy. More would only keep the receipts waiting. */
   private static final int OPEN_BATCHES_PER_GROUP = 10;
 
+  /** So that one is on its way while another is in the log, however many shares there are. */
+  private static final int LEAST_BATCHES_PER_SHARE = 2;
+
   /** A batch with its copy in a link's buffer, at the size of the largest value. */
   private static final long HEAP_PER_BATCH_BYTES = 32 << 20;
 
   private final StorageLoad storage;
-  private final Semaphore room;
+  private final LoadRoom room;
 
   /** Storage takes no more keys this way. */
   static final class Ended extends RuntimeException {}
 
-  private DirectLoad(StorageLoad storage, int openBatches) {
+  private DirectLoad(StorageLoad storage, LoadRoom room) {
     this.storage = storage;
-    this.room = new Semaphore(openBatches, true);
+    this.room = room;
   }
 
   /** Yields nothing on PostgreSQL, or if some nodes may be of release 0.4. */
   static Optional<DirectLoad> into(Target target, Duration timeout, Share share) {
     StorageOverview overview = target.storage().overview().join();
-    int groups = overview.groups().size();
-    if ((groups == 0 && overview.nodes().isEmpty())
+    if ((overview.groups().isEmpty() && overview.nodes().isEmpty())
         || !target.admin().clusterVersion().join().isAtLeast(ClusterVersion.V0_5)) {
       return Optional.empty();
     }
     ClusterAccess access = target.access();
-    long wanted = Math.max(OPEN_BATCHES_PER_GROUP, OPEN_BATCHES_PER_GROUP * groups / share.of());
+    LoadRoom room =
+        new LoadRoom(
+            position -> overview.locate(position).map(it -> it.route().group()).orElse(0),
+            Math.max(LEAST_BATCHES_PER_SHARE, Math.ceilDiv(OPEN_BATCHES_PER_GROUP, share.of())),
+            Math.clamp(
+                Runtime.getRuntime().maxMemory() / HEAP_PER_BATCH_BYTES, 1, Integer.MAX_VALUE));
     return Optional.of(
         new DirectLoad(
             new StorageLoad(access.network(), access.loop(), access.storage()::overview, timeout),
-            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BATCH_BYTES, 1, (int) wanted)));
+            room));
   }
 
   /** Makes {@code positions} hold exactly these keys. It sends none if they do already. */
@@ -123,8 +129,11 @@ final class DirectLoad {
     }
 
     void send() {
-      room.acquireUninterruptibly();
-      CompletableFuture<Boolean> taken = storage.put(batch).whenComplete((_, _) -> room.release());
+      if (batch.isEmpty()) {
+        return;
+      }
+      CompletableFuture<Boolean> taken =
+          room.enter(batch.getFirst().key().position(), () -> storage.put(batch));
       open.add(new Sent(taken, batch.size(), valueBytes));
       awaitAllBut(OPEN_BATCHES_PER_GROUP);
       batch = new ArrayList<>();
