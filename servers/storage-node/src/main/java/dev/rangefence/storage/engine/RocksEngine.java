@@ -45,6 +45,7 @@ final class RocksEngine implements Engine {
   private final Future<?> reclaiming;
   private RocksDB db;
   private Reclaimer reclaimer;
+  private LoadingMode loading;
   private volatile boolean closing;
 
   RocksEngine(Path folder, EngineContext context) throws IOException {
@@ -54,6 +55,7 @@ final class RocksEngine implements Engine {
     Folders.delete(scratch);
     db = openDatabase();
     reclaimer = new Reclaimer(db, context.disk());
+    loading = new LoadingMode(db);
     reclaiming = context.janitor().scheduleWithFixedDelay(this::reclaim, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -96,6 +98,11 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public void noteLoad() {
+    loading.noteLoad();
+  }
+
+  @Override
   public View view() {
     return new RocksView();
   }
@@ -129,6 +136,7 @@ final class RocksEngine implements Engine {
       replaceFiles(checkpoint);
       db = openDatabase();
       reclaimer = new Reclaimer(db, context.disk());
+      loading = new LoadingMode(db);
     } finally {
       inUse.unlockWrite(stamp);
     }
@@ -188,6 +196,7 @@ final class RocksEngine implements Engine {
     long stamp = inUse.readLock();
     try {
       if (db.isOwningHandle()) {
+        loading.run();
         reclaimer.run();
       }
     } catch (RocksDBException e) {
