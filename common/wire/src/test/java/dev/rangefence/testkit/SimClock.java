@@ -1,6 +1,7 @@
 package dev.rangefence.testkit;
 
 import dev.rangefence.core.time.Clock;
+import dev.rangefence.core.time.CoreWaits;
 import java.time.Duration;
 
 /** One machine's clocks. They start anywhere, and can drift, step and stand still. */
@@ -13,6 +14,7 @@ public final class SimClock implements Clock {
   private long monotonicOriginNanos;
   private long wallOriginMillis;
   private double rate = 1;
+  private CoreWaits coreWaits = CoreWaits.NONE;
 
   SimClock(SimWorld world) {
     this.world = world;
@@ -32,6 +34,17 @@ public final class SimClock implements Clock {
   @Override
   public long wallMillis() {
     return wallOriginMillis + elapsedNanos() / 1_000_000;
+  }
+
+  @Override
+  public CoreWaits threadCoreWaits() {
+    return coreWaits;
+  }
+
+  /** Adds to each thread's account of its waits for a core. They take no simulated time. */
+  public void countCoreWaits(int count, Duration each) {
+    coreWaits =
+        new CoreWaits(coreWaits.count() + count, coreWaits.nanos() + count * each.toNanos());
   }
 
   /** From now on both clocks run fast (above 0) or slow by this share. */

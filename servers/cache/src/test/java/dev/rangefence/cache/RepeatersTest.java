@@ -1,9 +1,11 @@
 package dev.rangefence.cache;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
@@ -16,6 +18,7 @@ import dev.rangefence.protocol.CrowdVerdict;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -325,6 +328,67 @@ final class RepeatersTest extends Story {
     await(member.get("k"));
     await(member.get("k"));
     assertThat(member.verdicts).contains(DISPERSED);
+  }
+
+  private void showBOnTheMachineOfA() {
+    Address beside = new Address(a.identity().address().host(), a.identity().address().port() + 1);
+    a.owner().showGone(b.identity());
+    a.owner().showDeputy(new CacheServer(b.identity().id() + 1, "b", beside));
+  }
+
+  private void waitForCores(int times, Duration each) {
+    a.clock().countCoreWaits(times, each);
+    world.runFor(ofSeconds(1));
+  }
+
+  @Test
+  void noKeyIsCrowdedWhileAllServersShareFullCores() {
+    showBOnTheMachineOfA();
+    waitForCores(1000, ofMillis(1));
+    assertThat(readBy(100)).allMatch(each -> each.verdicts.isEmpty());
+    assertThat(await(client.lease("k"))).isTrue();
+
+    waitForCores(1000, ofNanos(150_000));
+    assertThat(readBy(100))
+        .as("while the waits are middling")
+        .allMatch(it -> it.verdicts.isEmpty());
+
+    waitForCores(1000, ofNanos(20_000));
+    assertThat(readBy(100)).anyMatch(each -> each.verdicts.contains(CROWDED));
+  }
+
+  @Test
+  void aCrowdGoesBackToItsOwnerOnceTheirSharedCoresAreFull() {
+    showBOnTheMachineOfA();
+    gatherACrowd();
+    keepTheCrowdFor4Seconds(ofNanos(150_000));
+    assertThat(member.verdicts).isEmpty();
+
+    keepTheCrowdFor4Seconds(ofMillis(1));
+    assertThat(member.verdicts).contains(DISPERSED);
+  }
+
+  private void keepTheCrowdFor4Seconds(Duration eachWaitForACore) {
+    for (int second = 0; second < 4; second++) {
+      client.call(new Request.CopyRead(KEY, 4096));
+      waitForCores(1000, eachWaitForACore);
+      await(member.get("k"));
+    }
+  }
+
+  @Test
+  void aFewLongWaitsForACoreDoNotMakeTheCoresFull() {
+    showBOnTheMachineOfA();
+    waitForCores(10, ofMillis(5));
+
+    assertThat(readBy(100)).anyMatch(each -> each.verdicts.contains(CROWDED));
+  }
+
+  @Test
+  void anOwnerThatLacksACoreOnAMachineOfItsOwnStillSendsItsCrowdAway() {
+    waitForCores(1000, ofMillis(1));
+
+    assertThat(readBy(100)).anyMatch(each -> each.verdicts.contains(CROWDED));
   }
 
   @Test

@@ -183,6 +183,11 @@ final class ScriptedOwner implements Ownership {
             new MapUpdate(map.epoch(), map.epoch() + 1, List.of(deputy), List.of(), List.of()));
   }
 
+  void showGone(CacheServer server) {
+    List<Long> gone = List.of(server.id());
+    map = map.apply(new MapUpdate(map.epoch(), map.epoch() + 1, List.of(), List.of(), gone));
+  }
+
   void cutOff(CacheServer deputy) {
     showDeputy(deputy);
     cutOff = true;
