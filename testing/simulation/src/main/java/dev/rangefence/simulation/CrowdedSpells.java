@@ -45,7 +45,7 @@ final class CrowdedSpells {
     }
   }
 
-  private static void report(SimCache cache, Key key) {
+  static void report(SimCache cache, Key key) {
     long nowNanos = cache.process().clock().nanos();
     cache
         .cache()
