@@ -102,10 +102,14 @@ public final class AnswerBatch {
 
   /** Gives the last row a value to send, or a cause. */
   private AnswerBatch attach(Payload bytes) {
+    return attach(size - 1, bytes);
+  }
+
+  private AnswerBatch attach(int row, Payload bytes) {
     if (attached.length < size) {
       attached = Arrays.copyOf(attached, rows.length / ROW);
     }
-    attached[size - 1] = bytes;
+    attached[row] = bytes;
     return this;
   }
 
@@ -224,14 +228,26 @@ public final class AnswerBatch {
     return rows[row * ROW + VERSION];
   }
 
-  /** Empty unless the kind is {@link Kind#FOUND}. A received value is {@link LentBytes}. */
+  /**
+   * Empty unless the kind is {@link Kind#FOUND}. A received value is {@link LentBytes}, until it is
+   * kept.
+   */
   public Payload value(int row) {
     if (kind(row) != Kind.FOUND) {
       return Bytes.EMPTY;
     }
-    return frame == null
+    return frame == null || hasAttached(row)
         ? attached[row]
         : new LentBytes(this, frame, high(row, PLACE), low(row, PLACE));
+  }
+
+  /** Copies a received batch's values to the heap, so that {@link #value} lends none. */
+  public void keepValues() {
+    for (int row = 0; row < size; row++) {
+      if (value(row) instanceof LentBytes lent) {
+        attach(row, lent.copy());
+      }
+    }
   }
 
   /** Says that the frame's memory is about to hold other bytes. It allocates nothing. */

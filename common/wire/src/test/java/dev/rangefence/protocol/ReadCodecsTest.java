@@ -40,6 +40,24 @@ final class ReadCodecsTest {
   }
 
   @Property
+  void keptValuesOutliveTheirFrame(@ForAll byte[] first, @ForAll byte[] last) {
+    AnswerBatch sent =
+        new AnswerBatch(4)
+            .found(0, false, 0, 1, Bytes.wrap(first))
+            .declined(1, Refusal.UNAVAILABLE, "why")
+            .absent(2, false, 0)
+            .found(3, false, 0, 1, Bytes.wrap(last));
+    AnswerBatch got = AnswerBatch.CODEC.decode(AnswerBatch.CODEC.encode(sent));
+
+    got.keepValues();
+    got.endLoans();
+
+    assertThat(List.of(got.value(0), got.value(1), got.value(2), got.value(3)))
+        .containsExactly(Bytes.wrap(first), Bytes.EMPTY, Bytes.EMPTY, Bytes.wrap(last));
+    assertThat(got.cause(1)).isEqualTo("why");
+  }
+
+  @Property
   void aReadsTimeoutIsAnOptionalFieldThatOldServersSkip(
       @ForAll @IntRange(max = 60_000) int millis) {
     AskBatch asks = new AskBatch(1).add(Key.of("k"), 0, false);

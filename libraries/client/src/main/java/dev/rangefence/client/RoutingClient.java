@@ -173,6 +173,7 @@ final class RoutingClient implements RangefenceClient, Sublessor.Holder {
     ReadSet set =
         new ReadSet(keys, provisional(reader), reads.clusterNumber(), nowNanos, nowMillis);
     Query<T> query = new Query<>(reads, set, result, null, after(nowNanos, timeout));
+    query.readsInPlace = reader != null;
     if (reader != null && !loop.inLoop()) {
       query.endOnlyBetweenCallsOfItsReader();
     }

@@ -13,6 +13,18 @@ public interface Receiver<M> {
   /** The last call on every link, whichever end closed it. */
   default void onClosed(Closure why) {}
 
+  /**
+   * One that can do some of its work on a message outside a loop that is a lock. Any of the loop's
+   * threads may call these, beside its other work. A message may also come unprepared, or be
+   * prepared and never come.
+   */
+  interface Preparing<M> extends Receiver<M> {
+    boolean wantsToPrepare();
+
+    /** It may touch nothing but the message. */
+    void prepare(M message);
+  }
+
   /** One that can do without a call's message. The link of any other closes if one does not fit. */
   interface Shedding<M> extends Receiver<M> {
     /** Stands for a large message that was dropped unread, since the process had no room for it. */

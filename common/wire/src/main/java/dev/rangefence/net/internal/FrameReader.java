@@ -133,6 +133,10 @@ final class FrameReader {
     return partial == null ? HEADER_BYTES : missing(partial);
   }
 
+  boolean isBetweenFrames() {
+    return partial == null && unwantedBytes == 0;
+  }
+
   private boolean isBelieved() {
     return sink.budget().equals(FrameBudget.UNLIMITED);
   }

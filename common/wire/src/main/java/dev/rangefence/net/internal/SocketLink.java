@@ -20,9 +20,9 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A link on a {@link Wire}: its frames, its budgets and its cluster. All of it runs inside the
- * loop. What a turn of the loop sends leaves behind that turn's other work, so an idle link adds no
- * delay and a busy one batches by itself.
+ * A link on a {@link Wire}: its frames, its budgets and its cluster. All but {@link #beforeBytes}
+ * runs inside the loop. What a turn of the loop sends leaves behind that turn's other work, so an
+ * idle link adds no delay and a busy one batches by itself.
  */
 final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   /** A batch of this size goes out at once, before it outgrows the processor's cache. */
@@ -38,6 +38,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   private final Wire wire;
   private final Ending ending;
   private final FrameReader reader = new FrameReader(this);
+  private final PreparedFrames<M> prepared = new PreparedFrames<>();
 
   /** Only the accepting end has one. */
   private final @Nullable Backlog backlog;
@@ -57,6 +58,9 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   private boolean watchingFrame;
   private boolean watchingBacklog;
   private boolean arrived;
+
+  /** Set last in {@link #onBytes}, which may first run beside the reading job. */
+  private volatile boolean betweenFrames;
 
   SocketLink(
       Channel channel,
@@ -289,6 +293,15 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
     }
   }
 
+  @Override
+  public void beforeBytes(ByteBuf bytes) {
+    if (betweenFrames
+        && receiver instanceof Receiver.Preparing<M> preparing
+        && preparing.wantsToPrepare()) {
+      prepared.prepare(bytes, protocol.codec(), preparing);
+    }
+  }
+
   /** A failure ends the link before the loop's lock is left, so that no task finds a gap. */
   @Override
   public void onBytes(ByteBuf bytes) {
@@ -301,6 +314,9 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       }
     } catch (Throwable thrown) {
       ending.fail(thrown);
+    } finally {
+      prepared.clear();
+      betweenFrames = reader.isBetweenFrames();
     }
   }
 
@@ -358,7 +374,8 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       return;
     }
     if (call != Control.CALL) {
-      receiver.onMessage(call, protocol.codec().decode(body));
+      M message = prepared.take(body);
+      receiver.onMessage(call, message == null ? protocol.codec().decode(body) : message);
     } else if (Control.CODEC.decode(body) instanceof Control.Goodbye goodbye) {
       // A request may have been acted on, whatever the peer thought of a later one.
       end(Closure.lost(goodbye.why().reason()));

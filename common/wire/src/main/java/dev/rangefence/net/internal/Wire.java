@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Wire implements Socket.Listener {
   /** Hears of the wire inside the loop. */
   interface Owner {
+    /** The only call outside the loop. With spare threads, it comes before {@link #onBytes}. */
+    default void beforeBytes(ByteBuf bytes) {}
+
     /** The bytes are valid during this call only. */
     void onBytes(ByteBuf bytes);
 
@@ -225,6 +228,9 @@ final class Wire implements Socket.Listener {
     try {
       boolean lasts = receive();
       if (arrived.isReadable()) {
+        if (crew.hasSpares()) {
+          owner.beforeBytes(arrived);
+        }
         crew.runInside(deliver);
         flush();
       }

@@ -47,6 +47,7 @@ class LoopKindsTest {
   private final NettyNetwork network = new NettyNetwork(CLIENT, Security.none());
   private final Set<Thread> readers = ConcurrentHashMap.newKeySet();
   private final AtomicInteger inside = new AtomicInteger();
+  private final AtomicInteger prepared = new AtomicInteger();
   private EventLoopGroup group = Sockets.newLoops(1, threads);
   private NettyLoop loop = new NettyLoop(group.next(), 3, threads);
 
@@ -65,6 +66,7 @@ class LoopKindsTest {
     talk(64);
 
     assertThat(readers).hasSizeGreaterThan(1);
+    assertThat(prepared).hasPositiveValue();
   }
 
   @Test
@@ -121,13 +123,14 @@ class LoopKindsTest {
   }
 
   /** Closes each link while replies are on their way, so that sockets' numbers are soon reused. */
-  private final class Talker implements Receiver<Echo> {
+  private final class Talker implements Receiver.Preparing<Echo> {
     final CompletableFuture<Void> done = new CompletableFuture<>();
     private final Address server;
     private final Random random;
     private final Queue<Echo> expected = new ArrayDeque<>();
     private Link<Echo> link;
     private int heard;
+    private volatile Echo lastPrepared;
 
     Talker(Address server, int seed) {
       this.server = server;
@@ -150,7 +153,20 @@ class LoopKindsTest {
     }
 
     @Override
+    public boolean wantsToPrepare() {
+      return true;
+    }
+
+    @Override
+    public void prepare(Echo echo) {
+      assertThat(loop.inLoop()).isFalse();
+      lastPrepared = echo;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
     public void onMessage(long call, Echo echo) {
+      prepared.addAndGet(echo == lastPrepared ? 1 : 0);
       assertThat(inside.incrementAndGet()).isOne();
       readers.add(Thread.currentThread());
       assertThat(echo).isEqualTo(expected.remove());

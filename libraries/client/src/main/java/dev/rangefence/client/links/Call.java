@@ -66,6 +66,11 @@ public abstract class Call {
     return 0;
   }
 
+  /** Whether every value of its reply will be wanted on the heap. */
+  public boolean keepsValues() {
+    return false;
+  }
+
   /** How many of them are still to be answered, once the first reply has come. */
   public int missedKeys() {
     return 0;

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads also wait for the {@link ReadWindow} and the {@link ReadSpacing}, and other calls pass
  * them meanwhile.
  */
-public final class Connection implements Receiver<CacheMessage> {
+public final class Connection implements Receiver.Preparing<CacheMessage> {
   /** Opens a link to a server, directly or not. */
   public interface Dialer {
     Link<CacheMessage> dial(Address server, Receiver<CacheMessage> receiver);
@@ -79,6 +79,10 @@ public final class Connection implements Receiver<CacheMessage> {
   private int ticks;
   private boolean ticking;
   private boolean pinging;
+
+  /** Whether the latest read {@linkplain Call#keepsValues keeps its values}. */
+  private volatile boolean keepsValues;
+
   private long lookedNanos;
 
   /** After a stall of this client, the ping whose reply shows that the link has outlived it. */
@@ -277,7 +281,23 @@ public final class Connection implements Receiver<CacheMessage> {
     call.sentNanos = clock.nanos();
     call.sentMillis = clock.wallMillis();
     sent.put(++lastCall, call);
+    if (call.keys() > 0 && call.keepsValues() != keepsValues) {
+      keepsValues = call.keepsValues();
+    }
     link.send(lastCall, call.send());
+  }
+
+  @Override
+  public boolean wantsToPrepare() {
+    return keepsValues;
+  }
+
+  /** Copying values took a fifth of the time under the loop's lock. */
+  @Override
+  public void prepare(CacheMessage message) {
+    if (message instanceof Reply.Answers reply) {
+      reply.answers().keepValues();
+    }
   }
 
   @Override

@@ -75,6 +75,7 @@ final class KeysCall extends Call {
   private boolean hasPages;
   private boolean wantsPageAges;
   private boolean hasSnapshots;
+  private boolean readsInPlace;
 
   /** Of the reply in hand. */
   private int warrantyNanos;
@@ -133,6 +134,7 @@ final class KeysCall extends Call {
       lastQuery = query;
       queries++;
       hasSnapshots |= query.needsAges();
+      readsInPlace |= query.readsInPlace;
       joinedNanos = query.startNanos();
       if (wants.isEmpty() || query.deadlineNanos - deadlineNanos > 0) {
         deadlineNanos = query.deadlineNanos;
@@ -247,6 +249,11 @@ final class KeysCall extends Call {
   @Override
   public int keys() {
     return wants.size();
+  }
+
+  @Override
+  public boolean keepsValues() {
+    return !readsInPlace;
   }
 
   @Override

@@ -46,6 +46,9 @@ public final class Query<T> extends AdmittedRead<T> {
   /** Whether a server has told it of a large value. */
   boolean awaitsLarge;
 
+  /** Whether its caller takes values where they lie. Set before it is handed in. */
+  public boolean readsInPlace;
+
   private int openCount;
   private int round = 1;
   private @Nullable PauseRequests pauses;
