@@ -105,12 +105,12 @@ final class AppServerCommand implements Callable<Integer> {
       description = "I/O threads in a peer's client. Default: ${DEFAULT-VALUE}.")
   int peerLoops = 5;
 
-  /** With a third as many, the client's growing room holds so many that too few keys travel. */
+  /** With half as many, the client's room holds so many that too few keys travel. */
   @Option(
       names = "--objects",
       paramLabel = "N",
       description = "The real objects that stand for 300 million. Default: ${DEFAULT-VALUE}.")
-  int objects = 300_000;
+  int objects = 600_000;
 
   @Option(
       names = "--values",

@@ -51,8 +51,15 @@ public final class CopyTable {
   /** The cost of choosing, filing, leasing and later dropping a copy, in bytes sent. */
   private static final int ADMISSION_COST_BYTES = 6144;
 
-  /** A key is worth more room if it has so many more earlier reads than it needs to get in. */
-  private static final float RECURRING_READS = 2 * CHANCE_READS;
+  /** A key <em>recurs</em> if it has two earlier reads, which have faded a little. */
+  private static final float RECURRING_READS = 1.7f;
+
+  /**
+   * The room grows for such keys while they cause this share of the misses, which chance does not.
+   */
+  private static final float RECURRING_SHARE = 0.007f;
+
+  private static final float MISSES_PER_SHARE = 4096;
 
   private static final float MIN_READS_STEP = 0.05f;
   private static final float MAX_MIN_READS = 4;
@@ -81,6 +88,9 @@ public final class CopyTable {
   private float minReads;
 
   private int candidates;
+
+  /** A running mean over about {@link #MISSES_PER_SHARE} misses. */
+  private float recurringShare;
 
   /** The slots of all shards, which count against the limit as the sketch does. */
   private long slotsBytes;
@@ -324,7 +334,10 @@ public final class CopyTable {
       return 0;
     }
     age();
-    return popularity.countMiss(keyHash) / popularity.unit();
+    float earlierReads = popularity.countMiss(keyHash) / popularity.unit();
+    recurringShare +=
+        ((earlierReads >= RECURRING_READS ? 1 : 0) - recurringShare) / MISSES_PER_SHARE;
+    return earlierReads;
   }
 
   /** The earlier reads to credit a key with, so that it gets in, if its owner offers a lease. */
@@ -421,7 +434,7 @@ public final class CopyTable {
   }
 
   private void age() {
-    float scale = popularity.age(size);
+    float scale = popularity.age(size, (long) (size * room.scope()));
     for (int i = 0; scale != 1 && i < shards.length; i++) {
       shards[i].slots().rescale(scale);
     }
@@ -434,7 +447,12 @@ public final class CopyTable {
   /** Grows the room if it must, and if a key with these reads is worth that. */
   private boolean hasRoom(int sizeBytes, float earlierReads) {
     long shortBytes = usedBytes + sizeBytes - roomBytes();
-    return shortBytes <= 0 || room.tryGrow(shortBytes, earlierReads >= minReads + RECURRING_READS);
+    return shortBytes <= 0 || room.tryGrow(shortBytes, isWorthMoreRoom(earlierReads));
+  }
+
+  private boolean isWorthMoreRoom(float earlierReads) {
+    return earlierReads
+        >= RECURRING_READS + (recurringShare >= RECURRING_SHARE ? 0 : MAX_MIN_READS);
   }
 
   /**

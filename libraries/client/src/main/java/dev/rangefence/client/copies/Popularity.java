@@ -11,6 +11,10 @@ package dev.rangefence.client.copies;
 final class Popularity {
   private static final int HALF_LIFE_MISSES_PER_COPY = 8;
   private static final int COUNTERS_PER_COPY = 16;
+
+  /** With so many for each miss of a half-life, collisions seldom make a key seem to recur. */
+  private static final int CLEAR_COUNTERS_PER_MISS = 8;
+
   private static final int STEPS_PER_HALF_LIFE = 64;
   private static final float GROWTH = (float) StrictMath.pow(2, 1.0 / STEPS_PER_HALF_LIFE);
   private static final float MAX_UNIT = 0x1p60f;
@@ -95,15 +99,21 @@ final class Popularity {
   /**
    * Moves time on by one miss, at a pace that suits a table of {@code copies}.
    *
+   * @param possibleCopies how many it would hold if it grew all the way, or 0 if it need not or
+   *     cannot. The keys that it would gain recur too seldom to be seen at its present pace.
    * @return the factor by which all counts kept elsewhere must now be scaled, which is seldom not 1
    */
-  float age(int copies) {
-    long halfLife = Math.min((copies + 1L) * HALF_LIFE_MISSES_PER_COPY, counters.length);
+  float age(int copies, long possibleCopies) {
+    long halfLife =
+        Math.min(
+            Math.max(copies + 1, possibleCopies / 2) * HALF_LIFE_MISSES_PER_COPY,
+            possibleCopies == 0 ? counters.length : counters.length / CLEAR_COUNTERS_PER_MISS);
     if (++missesThisStep * STEPS_PER_HALF_LIFE < halfLife) {
       return 1;
     }
     missesThisStep = 0;
-    if (counters.length < (long) copies * COUNTERS_PER_COPY && 2 * counters.length <= maxCounters) {
+    if (counters.length < Math.max(copies, 2 * possibleCopies) * COUNTERS_PER_COPY
+        && 2 * counters.length <= maxCounters) {
       grow();
     }
     float next = unit * GROWTH;

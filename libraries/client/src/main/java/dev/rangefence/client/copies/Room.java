@@ -8,12 +8,14 @@ import java.util.OptionalLong;
  */
 public final class Room {
   private static final int ANSWERS_PER_LOOK_AT_HEAP = 64;
+  private static final long NEARLY_FIRST_BYTES = HeapShare.FIRST_BYTES / 16 * 15;
 
   private final HeapShare share;
   private final boolean grows;
   private long bytes;
   private boolean joined;
   private int answers;
+  private boolean refused;
 
   /** With no limit, it starts from nothing and grows. */
   public Room(HeapShare share, OptionalLong limitBytes) {
@@ -40,6 +42,11 @@ public final class Room {
     return share.slabs();
   }
 
+  /** By what factor it may yet grow for keys that recur, or 0 if that is not the question now. */
+  float scope() {
+    return grows && !refused && bytes > NEARLY_FIRST_BYTES ? (float) maxBytes() / bytes : 0;
+  }
+
   /** Takes whether the key that needs the room has been read several times lately. */
   boolean tryGrow(long moreBytes, boolean recurring) {
     if (grows && !joined) {
@@ -51,6 +58,7 @@ public final class Room {
             && (recurring || bytes + moreBytes <= HeapShare.FIRST_BYTES)
             && share.tryBook(bytes, moreBytes);
     bytes += grown ? moreBytes : 0;
+    refused = recurring ? !grown : refused;
     return grown;
   }
 

@@ -49,6 +49,27 @@ class HeapShareTest {
     assertThat(table.usedBytes()).isBetween(60L << 20, 70L << 20);
   }
 
+  /** No key recurs within the few thousand misses that suit the first room. */
+  @Test
+  void itSoonGrowsForKeysThatRecurSeldom() {
+    CopyTable large = largeTable();
+    read(large, 100_000, 150_000);
+
+    assertThat(large.usedBytes()).isGreaterThan(2 * HeapShare.FIRST_BYTES);
+  }
+
+  @Test
+  void keysThatRecurOnlyByChanceGetHardlyMoreThanTheFirstRoom() {
+    CopyTable large = largeTable();
+    read(large, 3_000_000, 1_000_000);
+
+    assertThat(large.usedBytes()).isBetween(60L << 20, 70L << 20);
+  }
+
+  private static CopyTable largeTable() {
+    return new CopyTable(Copies.BOTH, new Room(HeapShare.ofEmptyHeap(), OptionalLong.empty()));
+  }
+
   @Test
   void itGrowsNoFurtherWhileTheApplicationUsesHalfOfTheHeap() {
     heap.usedBytes = HEAP_BYTES / 2;
