@@ -1,6 +1,7 @@
 package dev.rangefence.cache.leases;
 
 import java.time.Duration;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Crowds {
   private static final int SLOTS = 4096;
 
-  /** Links share 64 bits, of which about 90 links set so many. */
   private static final int ENOUGH_LINKS = 48;
+
+  /** Links that share a bit count as one, and each read before a crowd is found comes again. */
+  private static final int LINK_BITS = 512;
 
   private static final long LINKS_WINDOW_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -34,7 +37,7 @@ public final class Crowds {
 
   private static final class Candidate {
     final int hash;
-    long links;
+    final long[] links = new long[LINK_BITS / Long.SIZE];
     long windowNanos;
     long paidUntilNanos;
     boolean gathered;
@@ -51,6 +54,15 @@ public final class Crowds {
       gathered &= leftNanos > 0;
       paidUntilNanos = nowNanos + Math.min(MOST_NANOS, leftNanos + nanos);
       return leftNanos + nanos;
+    }
+
+    /** Says whether this link is the one that makes them enough, or a further one. */
+    boolean addLink(int number) {
+      int word = Math.floorMod(number, LINK_BITS) / Long.SIZE;
+      long before = links[word];
+      links[word] = before | (1L << number);
+      return links[word] != before
+          && Arrays.stream(links).map(Long::bitCount).sum() >= ENOUGH_LINKS;
     }
 
     boolean isCrowded(long nowNanos) {
@@ -87,14 +99,10 @@ public final class Crowds {
     }
     if (nowNanos - candidate.windowNanos > LINKS_WINDOW_NANOS) {
       candidate.windowNanos = nowNanos;
-      candidate.links = 0;
+      Arrays.fill(candidate.links, 0);
     }
-    long links = candidate.links | (1L << link.number());
-    if (links != candidate.links) {
-      candidate.links = links;
-      if (Long.bitCount(links) >= ENOUGH_LINKS) {
-        gather(position, hash, nowNanos);
-      }
+    if (candidate.addLink(link.number())) {
+      gather(position, hash, nowNanos);
     }
   }
 
