@@ -17,7 +17,9 @@ public enum Refusal {
   /** Only for a key of a read that takes small values only. Ask for it again by itself. */
   LARGE("the value is large"),
   /** Only for a write with a compressed value, so no earlier release gets it. */
-  DAMAGED("a compressed value arrived damaged");
+  DAMAGED("a compressed value arrived damaged"),
+  /** Only for a key of a read, and a client that knows of repeaters. Ask one of those (R11). */
+  CROWDED("the key is read through other servers");
 
   private final String description;
 

@@ -70,6 +70,9 @@ final class FakeCluster {
   /** These answer pings, but have heard of no map since the first. */
   final Set<String> drained = new HashSet<>();
 
+  /** Their owner answers only clients that take them for crowded. */
+  final Set<Key> crowded = new HashSet<>();
+
   private RangeMap map = RangeMap.EMPTY;
   private long lastVersion;
   private long lastRecall;
@@ -269,8 +272,11 @@ final class FakeCluster {
       boolean lease = offersLeases || read.asks().wantsLease(index);
       long version = get(key).version().value();
       long ageNanos = world.nowNanos() - changedNanos.getOrDefault(key, 0L);
-      if (!owns(key) && !read.deputy()) {
+      boolean inCrowd = read.asks().isCrowded(index);
+      if (!owns(key) && !read.deputy() && !inCrowd) {
         return one.declined(index, Refusal.WRONG_OWNER);
+      } else if (crowded.contains(key) && !read.deputy() && !inCrowd) {
+        return one.declined(index, Refusal.CROWDED);
       } else if (version == 0) {
         return one.absent(index, lease, ageNanos);
       } else if (read.smallOnly()

@@ -272,6 +272,17 @@ final class RepeatersTest extends Story {
   }
 
   @Test
+  void aReadOfACrowdedKeyThatWouldWaitAtItsOwnerIsSentAwayUnlessItsClientKnows() {
+    gatherACrowd();
+    storage.holdWrites();
+    client.put("k", "new");
+    settle();
+
+    assertThat(await(client.get("k"))).isEqualTo("CROWDED");
+    assertThat(await(memberAt(a).get("k"))).isEqualTo("old");
+  }
+
+  @Test
   void aFewBusyClientsAreNoCrowd() {
     List<RawClient> few = readBy(40);
     for (int round = 0; round < 50; round++) {

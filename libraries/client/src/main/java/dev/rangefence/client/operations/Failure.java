@@ -25,7 +25,8 @@ public record Failure(Reason reason, String detail) {
           case LARGE -> Reason.TOO_LARGE;
           case OVERLOADED -> Reason.OVERLOADED;
           case FORBIDDEN, UNSUPPORTED -> Reason.DENIED;
-          case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR, DAMAGED -> Reason.UNAVAILABLE;
+          case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR, DAMAGED, CROWDED ->
+              Reason.UNAVAILABLE;
         };
     return new Failure(reason, server + ": " + refusal.description());
   }

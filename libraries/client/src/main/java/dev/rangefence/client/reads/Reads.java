@@ -151,23 +151,23 @@ public final class Reads {
     if (refusals > 0 || !router.crowded().has(query.set().key(slot))) {
       routeByOwner(query, slot, refusals, avoidOwner);
     } else if (query.set().size() == 1) {
-      routeByRepeater(query, slot);
+      routeByRepeater(query, slot, 0);
     } else {
       flushSoon();
-      riders.add(() -> routeByRepeater(query, slot)); // Once the other keys have their servers.
+      riders.add(() -> routeByRepeater(query, slot, 0)); // Once the other keys have their servers.
     }
   }
 
-  private void routeByRepeater(Query<?> query, int slot) {
+  private void routeByRepeater(Query<?> query, int slot, int refusals) {
     if (!query.needs(slot)) {
       return;
     }
     Key key = query.set().key(slot);
     Connection repeater = router.crowded().has(key) ? repeaterFor(key) : null;
     if (repeater == null) {
-      routeByOwner(query, slot, 0, false);
+      routeByOwner(query, slot, refusals, false);
     } else {
-      askFirst(repeater, query, slot, 0);
+      askFirst(repeater, query, slot, refusals);
     }
   }
 
@@ -277,6 +277,15 @@ public final class Reads {
       case WRONG_OWNER -> {
         counters.redirects.increment();
         router.awaitMapAfter(mapEpoch, () -> route(query, want.slot(), want.refusals(), false));
+      }
+      case CROWDED -> {
+        router.crowded().set(want.keyHash(), true);
+        // It is sent away once. From then on it asks the owner, as one of the crowd.
+        if (want.refusals() == 0) {
+          routeByRepeater(query, want.slot(), 1);
+        } else {
+          route(query, want.slot(), want.refusals(), false);
+        }
       }
       case OVERLOADED -> holdBack(query, want.slot(), want.refusals(), failure);
       case UNAVAILABLE -> {

@@ -415,7 +415,8 @@ public final class PendingWrite<T> extends Operation<T> {
               Math.max(neededNanos, Math.max(slackNanos, (repliedNanos - sentNanos) * 3 / 2));
           context.retries.backOff(refusals++, PendingWrite.this::start);
         }
-        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE, DAMAGED -> fail(failure);
+        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE, DAMAGED, CROWDED ->
+            fail(failure);
       }
     }
 

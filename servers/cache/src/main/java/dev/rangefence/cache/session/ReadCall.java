@@ -260,6 +260,14 @@ final class ReadCall {
     return asks.isCrowded(index) && !pages.isAt(index);
   }
 
+  /** A miss would cost its owner a receipt too, and wait for storage behind the whole crowd. */
+  private boolean isSentAway(AskTable keys, int index) {
+    return !request.deputy()
+        && !asks.isCrowded(index)
+        && !pages.isAt(index)
+        && session.crowding().sendsAway(keys.hash(index), startNanos);
+  }
+
   private void dispatch(AskTable keys, BitSet misses, boolean mayWait) {
     AnswerBatch refusals = new AnswerBatch(0);
     LongPredicate overloaded = session.shards().overloadedPositions(link.loop());
@@ -281,6 +289,8 @@ final class ReadCall {
           && shared.ownership().isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
+      } else if (owned && isSentAway(keys, index)) {
+        refusals.declined(index, Refusal.CROWDED);
       } else if (overBudget && !keys.isRetried(index)) {
         refusals.declined(index, Refusal.OVERLOADED); // Not counted as shed: its owner answers.
       } else if (mayWait && pages.isAt(index)) {
