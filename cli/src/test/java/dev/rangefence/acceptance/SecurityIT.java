@@ -43,6 +43,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Who may do what, in a cluster with TLS. */
 class SecurityIT {
@@ -252,6 +254,28 @@ class SecurityIT {
       ADMIN.ok("user", "remove", "guest");
       assertThat(Waiting.until(PATIENCE, () -> !letsIn(address, guest))).isTrue();
       assertThat(letsIn(address, KEYRING.ofUser("reader").forClient())).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a linked server has no HTTP port, and is not asked",
+      withExceptions = AssertionFailedError.class)
+  void aRemovalFailsWhileALinkedServerHasAnOlderList(@TempDir Path copy) throws IOException {
+    ADMIN.ok("user", "add", "lodger", "--rights", "read");
+    Security lodger = KEYRING.ofUser("lodger").forClient();
+    PathUtils.copyDirectory(KEYRING.of(Role.CACHE).path(), copy);
+    try (ReservedPorts port = ReservedPorts.any(1);
+        LinkedCache _ =
+            LinkedCache.builder("behind", Address.loopback(port.port(0)).toString())
+                .cluster(CLUSTER.name())
+                .tls(copy)
+                .join(CACHE.toString())) {
+      int exit = ADMIN.run("user", "remove", "lodger").exit();
+
+      assertThat(exit == 0 && letsIn(Address.loopback(port.port(0)), lodger))
+          .as("the command succeeded, and the user still gets in")
+          .isFalse();
     }
   }
 

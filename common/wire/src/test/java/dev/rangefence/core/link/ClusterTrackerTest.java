@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class ClusterTrackerTest {
   private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
@@ -120,6 +122,19 @@ class ClusterTrackerTest {
     world.runFor(Duration.ofSeconds(3));
 
     replaceWith(() -> drill);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only clocks could tell such a copy from a new restore of the same backup",
+      withExceptions = AssertionFailedError.class)
+  void aClientDoesNotFollowACopyThatWasRestoredInPlaceAndGivenUp() {
+    ClusterId givenUp = found().asHeirOf(ours);
+    trackAsAClient();
+
+    replaceWith(() -> givenUp);
 
     assertThat(affiliation.id()).isEqualTo(ours);
   }
