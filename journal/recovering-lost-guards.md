@@ -37,3 +37,33 @@ The last two runs also had the cheaper proxy. The machine's load differed too mu
   75 to 81 s of CPU in a run of about 400, and 28 to 30 s with two carrier threads. Telling each JVM that it has four cores changed nothing.
 - Four scenarios beside builds that took most of the machine, at a load average of 140 to 190, did not fail gently: seven of seven failed, six of them by outages or failed reads, with keys out for up to 81 s.
   The seventh stopped when a server had lost its lease. No answer was wrong. The load adds to this, since it retries every slow key twice a second.
+
+## A line that filled the database's lock
+
+CI refused a tree for 2,045 ms on PostgreSQL, and an earlier run had taken 2.7 s. We logged every statement of the database, with its time, and ran the scenario on six or seven cores.
+
+- **An install stops all writes on PostgreSQL,** since it holds every slot until its commit. One takes 0.15 ms of CPU in a batch, and a call 0.9 ms more.
+- **The line took no notice of that.** Three servers sent 1,920 installs a second, however long they took. From 0.2 to 1.2 s after the loss, the install calls of each 200 ms took 110 to 580 ms together, waits for the lock included. Commits of writes fell from about 45 in that time to as few as 6.
+- **Its first step left at once,** ahead of the writes that had met the loss, and on code that was still cold.
+- **The audit then asked storage about each of the 5,120 ranges,** though a write had already been told that they were lost.
+
+| Option | Judgement |
+|---|---|
+| A cheaper `install_one` | We guessed at 0.4 ms for each, and at scans over the deleted rows. Neither was there: a write after the loss costs 0.24 ms, against 0.21. Not built |
+| A lower fixed rate | It suits one machine and one number of servers |
+| The line stands still while any write waits | Steady writes to many ranges would keep it still for long. Not built |
+| **Wait for a step's guards, and rest three times as long** | A server's line takes a quarter of the time at most, and its wait includes the other servers' steps. Quick storage still gets 640 a second. A step is given up on after 1 s, so a silent group slows the line to 64 a second and does not stop it |
+
+The line also begins 100 ms late, and the audit passes over the ranges that are known to be lost. We timed the three changes only together. `LostGuardsTest` has a case for each, and all three fail on the old code.
+
+Both builds ran `verify guard-loss --short --seed 1` in turns, three times, on an idle machine of 32 cores. Each turn had three runs on PostgreSQL, on seven, seven and six cores, one of them with every statement logged, and one on storage nodes, on eight.
+
+| 256 keys all over take a write after, ms | Before | After |
+|---|---|---|
+| PostgreSQL, first loss: median; range | 1,312; 1,009 to 2,265 | 997; 497 to 1,240 |
+| PostgreSQL, second loss | 710; 550 to 3,977 | 634; 504 to 937 |
+| Storage nodes, first loss | 1,022; 887; 756 | 827; 546; 717 |
+| Storage nodes, second loss | 1,214; 1,020; 677 | 764; 802; 797 |
+| Runs of twelve that failed | 3 | 0 |
+
+The tail is what went. We aimed at well under a second, and a cold cluster on these few cores still takes about one. Most of the writes' installs end 0.2 to 0.5 s after the first loss, and we have not traced the rest.
