@@ -61,6 +61,7 @@ So a recovery still waits for a former primary that has one commit more than its
 - With empty controllers and an unadopted host, `recover` ran out of time without asking for the adoption. It now asks, and goes on by itself afterwards.
 - `controller-outage` then left 1 of 94 refused writes unknown. It ended at its deadline, and the client resends until then, so we take its last attempt to have been under way. Failing reads add load, which may have made that likelier.
   A refused write is no longer resent in the last tenth of its time, or 100 ms at most. `DatabaseOutageTest` holds that case, and fails without the change.
+  That was too little: on a host that stole 20% of the CPU, 1 write of 125 was unknown again, at the end of its 2 s. It is now the last fifth, or 400 ms at most. A refusal may therefore come that much before the timeout.
 
 ## What an independent test found
 

@@ -116,8 +116,9 @@ class DatabaseOutageTest {
     assertThat(read(DOOR)).isEqualTo(GRANTED);
   }
 
-  @Test
-  void aRefusedWriteIsNotSentAgainSoLateThatAShortStallLeavesItUnknown() {
+  @ParameterizedTest
+  @ValueSource(ints = {1930, 1650})
+  void aRefusedWriteIsNotSentAgainSoLateThatAShortStallLeavesItUnknown(int stallFromMillis) {
     pauseControllers();
     world.runFor(ofSeconds(3));
     List<CompletableFuture<WriteOutcome>> writes =
@@ -125,7 +126,7 @@ class DatabaseOutageTest {
             .mapToObj(
                 i -> client.write(Key.of("key-" + i), REVOKED, Condition.always(), ofSeconds(2)))
             .toList();
-    world.runFor(ofMillis(1930));
+    world.runFor(ofMillis(stallFromMillis));
 
     cluster.caches.forEach(name -> cluster.process(name).pause());
 

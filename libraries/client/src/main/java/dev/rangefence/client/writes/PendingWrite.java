@@ -64,10 +64,10 @@ public final class PendingWrite<T> extends Operation<T> {
   private static final long ATTEMPT_NANOS = 1_500_000_000;
 
   /**
-   * A refused write is not sent there again in the last tenth of its time, up to this much. The
-   * least delay would then turn a certain refusal into an unknown outcome.
+   * A refused write is not sent there again in the last fifth of its time, up to this much. A short
+   * stall would then turn a certain refusal into an unknown outcome.
    */
-  private static final long MAX_SLACK_NANOS = 100_000_000;
+  private static final long MAX_SLACK_NANOS = 400_000_000;
 
   /** The slowest that a value is taken to travel: 250 KB a second. */
   private static final long NANOS_PER_BYTE = 4000;
@@ -410,7 +410,7 @@ public final class PendingWrite<T> extends Operation<T> {
               Math.max(attemptNanos, Math.min(maxAttemptNanos, 2 * (repliedNanos - sentNanos)));
           context.router.askAnother(connection, position() + refusals);
           keptAt = connection;
-          long slackNanos = Math.min(MAX_SLACK_NANOS, (deadlineNanos - sentNanos) / 10);
+          long slackNanos = Math.min(MAX_SLACK_NANOS, (deadlineNanos - sentNanos) / 5);
           neededNanos =
               Math.max(neededNanos, Math.max(slackNanos, (repliedNanos - sentNanos) * 3 / 2));
           context.retries.backOff(refusals++, PendingWrite.this::start);
