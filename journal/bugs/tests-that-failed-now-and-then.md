@@ -80,3 +80,21 @@ The scenarios and the other tests that own eight cores were not repeated. Their 
 **`TwoHistoriesIT` counted the start of eight JVMs against its wait.** It failed once in a starved `mvn verify`, with a controller that was still "catching up" after 30 s.
 Our first guess was an order of starts that leaves it stuck, but both extreme orders passed. With three copies on seven cores, the controller first answered after 12 to 16 s, passed through that very state, and halted 3 to 5 s later.
 So a slow start is the likely cause, though the failed run's logs are gone. The test now waits until each process answers, and only then begins its 30 s.
+
+## `SnapshotsIT` no longer waits for a tear
+
+CI refused a tree because this test failed after 59 s, where it usually takes 34. The message was lost behind the nodes' logs, so the summary now ends with each failure's message. **We could not prove which assertion failed.**
+
+A scratch copy waited for the control's tear eight times in each race, and ran six times on four cores.
+
+| Wait for the control to tear | Waits | Median | Longest |
+|---|---|---|---|
+| First race | 48 | 0.3 s | 1.6 s |
+| Second race, with the delay raised to 60 ms | 42 | 1.2 s | 11.2 s |
+
+So a wait of 30 s is rare and possible, and it fits the time. The wider gap helped less than we had thought: once the owner seems slow, the client also asks the backup, which is not delayed. The first wait after the change had 130 to 327 keys answered that way.
+
+The race now has a fixed number of cycles, and no control. The control only showed that some reader had once spanned both writes. Held tests now make every kind of read do so, in every run: `HeldSnapshotsIT` as before, with and without copies, and `HeldLinkedSnapshotsIT` for linked reads.
+That one holds the question about the secret, and then the answer, since a linked read looks at its own keys both before and after it asks.
+
+The same hunt found that `PlantedBugsTest` of the simulation, which takes ten minutes at the lowest priority, passed the runner's 15 minutes on a busy host. A job now counts as hung after 30.

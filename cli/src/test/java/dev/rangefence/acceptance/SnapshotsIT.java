@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -39,7 +38,8 @@ import org.junit.jupiter.api.Timeout;
  * On real processes, a writer removes Ada from a group and then shares a secret with it, over and
  * over, while every kind of read asks for both. The secret's server is 20 ms slower. The race is
  * run first with no reader that keeps copies, since its recalls can hold the writer in step with
- * all of them. Each race goes on until two plain gets have seen both, which shows that it can.
+ * all of them. Whether a read spans both writes is up to chance here. {@link HeldSnapshotsIT} and
+ * {@link HeldLinkedSnapshotsIT} make each kind do so, and show that two plain gets are then torn.
  */
 @Timeout(180)
 final class SnapshotsIT {
@@ -52,6 +52,7 @@ final class SnapshotsIT {
           .withCount(Role.GATEWAY, 0);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int CYCLES = 150;
+  private static final int UNEVEN_CYCLES = 50;
   static final Key ADA = Key.of("{group}ada");
   static final Key SECRET = Key.of("{secret}shared");
   private static final List<Key> BOTH = List.of(ADA, SECRET);
@@ -99,13 +100,12 @@ final class SnapshotsIT {
               () -> found(app.getAll(BOTH)),
               "linked read",
               () -> app.read(BOTH, values -> List.of(values.found(0), values.found(1))));
-      Supplier<List<Boolean>> twoGets = () -> found(List.of(client.get(ADA), client.get(SECRET)));
 
-      race(writer, snapshots, twoGets, threads, () -> {});
+      race(writer, snapshots, threads, () -> {});
       Map<String, Supplier<List<Boolean>>> withCopies = new HashMap<>(snapshots);
       withCopies.put("getAll with copies", () -> found(leasing.getAll(BOTH)));
       // The secret's write waits 20 ms for a recall, so it fits only between reads further apart.
-      race(writer, withCopies, twoGets, threads, () -> slowDown(cluster, 60, "reader", "app"));
+      race(writer, withCopies, threads, () -> slowDown(cluster, 60, "reader", "app"));
       assertThat(client.stats().secondRounds()).isPositive();
     }
   }
@@ -116,53 +116,43 @@ final class SnapshotsIT {
     }
   }
 
-  /**
-   * Checks that none of the {@code snapshots} sees both at once, and that after {@code midway} the
-   * {@code control} does.
-   */
+  /** Checks that none of the {@code snapshots} sees both at once. */
   private void race(
       RangefenceClient writer,
       Map<String, Supplier<List<Boolean>>> snapshots,
-      Supplier<List<Boolean>> control,
       ExecutorService threads,
       Runnable midway)
       throws Exception {
     writing.set(true);
     Map<String, Map<String, Integer>> seen = new HashMap<>();
-    Map<String, Integer> seenByControl = new ConcurrentHashMap<>();
     List<Future<?>> readers = new ArrayList<>();
     snapshots.forEach((name, read) -> {
       Map<String, Integer> states = new HashMap<>();
       seen.put(name, states);
       readers.add(threads.submit(() -> watch(read, states)));
     });
-    readers.add(threads.submit(() -> watch(control, seenByControl)));
     try {
       for (int cycle = 0; cycle < CYCLES; cycle++) {
         cycle(writer, () -> {});
       }
-      cycleUntilTorn(writer, seenByControl);
+      cycleUnevenly(writer);
       midway.run();
-      seenByControl.clear();
-      cycleUntilTorn(writer, seenByControl);
+      cycleUnevenly(writer);
     } finally {
       writing.set(false);
     }
     for (Future<?> reader : readers) {
       reader.get();
     }
-    assertThat(seenByControl).as("two gets are no snapshot").containsKey(TORN);
     seen.forEach(
         (name, states) -> assertThat(states).as(name).isNotEmpty().doesNotContainKey(TORN));
   }
 
-  private static void cycleUntilTorn(RangefenceClient writer, Map<String, Integer> seen)
-      throws Exception {
+  private static void cycleUnevenly(RangefenceClient writer) throws Exception {
     // Uneven pauses take the writer out of step with the readers.
     Random random = new Random(1);
     Runnable pause = () -> LockSupport.parkNanos(random.nextInt(15_000_000));
-    long endNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (!seen.containsKey(TORN) && System.nanoTime() - endNanos < 0) {
+    for (int cycle = 0; cycle < UNEVEN_CYCLES; cycle++) {
       cycle(writer, pause);
     }
   }
