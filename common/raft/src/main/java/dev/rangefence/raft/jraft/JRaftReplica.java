@@ -1,5 +1,6 @@
 package dev.rangefence.raft.jraft;
 
+import dev.rangefence.core.time.Lab;
 import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
@@ -70,7 +71,7 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   @Override
   public CompletableFuture<Void> onEveryVoter(LogPoint point) {
     CompletableFuture<Void> reached = new CompletableFuture<>();
-    CompletableFuture<Void> onLoop = reached.thenRunAsync(() -> {}, group.loop());
+    CompletableFuture<Void> onLoop = reached.thenRunAsync(() -> {}, task -> Lab.visit(Lab.LAST, group.loop(), task));
     run().ifPresent(run -> run.progress.watch(point, reached));
     return onLoop;
   }
