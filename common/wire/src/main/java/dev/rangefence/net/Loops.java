@@ -2,7 +2,6 @@ package dev.rangefence.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.rangefence.core.time.Lab;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.internal.NettyLoop;
 import dev.rangefence.net.internal.Sockets;
@@ -25,7 +24,7 @@ public final class Loops implements AutoCloseable {
   private final AtomicInteger turn = new AtomicInteger();
 
   public Loops(String name, int count) {
-    this(name, count, Lab.LOCKS && (name.endsWith("raft") || name.endsWith("groups")) ? 1 : 0);
+    this(name, count, 0);
   }
 
   private Loops(String name, int count, int spares) {

@@ -14,7 +14,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
-import dev.rangefence.core.time.Lab;
 import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
@@ -106,9 +105,6 @@ final class Gate {
             callback.complete(null, new RemotingException("it was held back"));
             return;
           }
-          if (request instanceof AppendEntriesRequest a && a.hasData()) {
-            Lab.stamp(3);
-          }
           Duration patience = timeout;
           if (request instanceof RequestVoteRequest vote) {
             patience = NodeContext.DISK_PATIENCE;
@@ -150,9 +146,6 @@ final class Gate {
       if (append.getData().size() > 0 && vitals.logLimit.isReached()) {
         response.finish(new Declined("the replica must cut its log first"));
         return response.reply;
-      }
-      if (append.hasData()) {
-        Lab.stamp(4);
       }
       vitals.logLimit.take(append.getData().size());
       AppendEntriesRequest news = Appends.beyond(forks.snapshotEnd().index(), append);
@@ -269,7 +262,6 @@ final class Gate {
         && response.getSuccess()
         && request instanceof AppendEntriesRequest append
         && append.hasData()) {
-      Lab.stamp(7);
       readAhead.whenWarm(
           sender,
           append.getPrevLogIndex() + append.getEntriesCount() + 1,
@@ -328,12 +320,9 @@ final class Gate {
 
     @Override
     public void sendResponse(Object answer) {
-      Runnable task = () -> roster.stored().thenAccept(stored -> send((Message) answer, stored));
-      if (context.loop().inLoop()) {
-        task.run();
-      } else {
-        Lab.visit(Lab.REPLY, context.loop(), task);
-      }
+      context
+          .loop()
+          .run(() -> roster.stored().thenAccept(stored -> send((Message) answer, stored)));
     }
 
     private void send(Message answer, boolean rosterStored) {

@@ -1,6 +1,5 @@
 package dev.rangefence.raft.jraft;
 
-import dev.rangefence.core.time.Lab;
 import dev.rangefence.raft.Disposal;
 import dev.rangefence.raft.LogPoint;
 import dev.rangefence.raft.Member;
@@ -71,7 +70,7 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   @Override
   public CompletableFuture<Void> onEveryVoter(LogPoint point) {
     CompletableFuture<Void> reached = new CompletableFuture<>();
-    CompletableFuture<Void> onLoop = reached.thenRunAsync(() -> {}, task -> Lab.visit(Lab.LAST, group.loop(), task));
+    CompletableFuture<Void> onLoop = reached.thenRunAsync(() -> {}, group.loop());
     run().ifPresent(run -> run.progress.watch(point, reached));
     return onLoop;
   }

@@ -5,7 +5,6 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
-import dev.rangefence.core.time.Lab;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
@@ -131,48 +130,12 @@ final class LeaderTerm<C, R> {
     logLimit.take(submission.bytes);
     pending.add(submission);
     pendingBytes += submission.bytes;
-    Lab.stamp(1);
-    if (Lab.on(Lab.INTAKE)) {
-      applyHere(data, submission);
-    } else {
-      node.apply(new Task(data, submission, leadingTerm));
-    }
+    node.apply(new Task(data, submission, leadingTerm));
     // After that, so that the machine reads while the entry travels.
     CompletableFuture.completedFuture(command)
         .thenCompose(machine::prepare)
         .whenComplete((_, _) -> submission.prepared.complete(null)); // The apply meets any fault.
     return submission.outcome;
-  }
-
-  static final ThreadLocal<Boolean> SUBMITTING = ThreadLocal.withInitial(() -> false);
-  private java.lang.reflect.Constructor<?> make;
-  private java.lang.reflect.Method execute;
-  private java.lang.reflect.Field entryField, doneField, termField;
-
-  private void applyHere(ByteBuffer data, Closure done) {
-    try {
-      if (make == null) {
-        Class<?> type = Class.forName(NodeImpl.class.getName() + "$LogEntryAndClosure");
-        make = type.getDeclaredConstructor();
-        execute = NodeImpl.class.getDeclaredMethod("executeApplyingTasks", List.class);
-        entryField = type.getDeclaredField("entry");
-        doneField = type.getDeclaredField("done");
-        termField = type.getDeclaredField("expectedTerm");
-        java.lang.reflect.AccessibleObject.setAccessible(
-            new java.lang.reflect.AccessibleObject[] {make, execute, entryField, doneField, termField}, true);
-      }
-      Object task = make.newInstance();
-      var entry = new com.alipay.sofa.jraft.entity.LogEntry();
-      entry.setData(data);
-      entryField.set(task, entry);
-      doneField.set(task, done);
-      termField.setLong(task, leadingTerm);
-      SUBMITTING.set(true);
-      execute.invoke(node, List.of(task));
-      SUBMITTING.set(false);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(e);
-    }
   }
 
   CompletableFuture<Boolean> barrier() {

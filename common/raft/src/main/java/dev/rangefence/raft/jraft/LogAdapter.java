@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
-import dev.rangefence.core.time.Lab;
 import dev.rangefence.raft.log.LogRecord;
 import dev.rangefence.raft.log.SegmentLog;
 import java.io.IOException;
@@ -139,11 +138,9 @@ final class LogAdapter implements LogStorage, ReadAhead.Source {
     for (LogEntry entry : entries) {
       batch.add(toRecord(entry));
     }
-    Lab.stamp(5);
     if (!attempt(() -> log.append(batch))) {
       return 0;
     }
-    Lab.stamp(6);
     vitals.logLimit.take(SegmentLog.overheadBytes(batch));
     remember(entries);
     entries.forEach(this::noteMembers);

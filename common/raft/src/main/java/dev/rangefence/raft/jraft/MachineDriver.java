@@ -10,7 +10,6 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import dev.rangefence.core.time.Lab;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.time.Loop;
@@ -127,9 +126,6 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
 
   @Override
   public void onApply(Iterator log) {
-    if (followed == null) {
-      Lab.stamp(8);
-    }
     while (log.hasNext()) {
       applyBatch(log);
     }
@@ -201,13 +197,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   private void apply(
       List<Entry<C>> entries, List<LeaderTerm<C, R>.@Nullable Submission> submissions)
       throws IOException {
-    if (followed == null) {
-      Lab.stamp(9);
-    }
     List<R> results = machine.apply(entries);
-    if (followed == null) {
-      Lab.stamp(10);
-    }
     Invariant.check(results.size() == entries.size(), "a machine gives a result for each entry");
     appliedIndex = entries.getLast().index();
     for (int i = 0; i < results.size(); i++) {
@@ -300,7 +290,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
 
   private CompletableFuture<Boolean> post(Step step) {
     CompletableFuture<Boolean> worked = new CompletableFuture<>();
-    Lab.visit(followed == null ? Lab.APPLY : 0, loop, () -> {
+    loop.execute(() -> {
       boolean done = false;
       try {
         if (!broken) {

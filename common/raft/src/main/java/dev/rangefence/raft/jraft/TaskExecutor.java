@@ -1,6 +1,5 @@
 package dev.rangefence.raft.jraft;
 
-import dev.rangefence.core.time.Lab;
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import java.util.concurrent.Executor;
@@ -29,12 +28,6 @@ final class TaskExecutor extends ThreadPoolExecutor {
 
   @Override
   public void execute(Runnable task) {
-    if (runner instanceof dev.rangefence.core.time.Loop loop
-        && (LeaderTerm.SUBMITTING.get() || Thread.currentThread().getName().startsWith("JRaft-NodeImpl"))) {
-      Lab.stamp(2);
-      Lab.visit(Lab.SEND, loop, task);
-    } else {
-      runner.execute(task);
-    }
+    runner.execute(task);
   }
 }

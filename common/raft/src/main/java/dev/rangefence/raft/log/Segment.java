@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.rangefence.core.time.Lab;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.log.Framing.Frame;
 import io.netty.buffer.ByteBuf;
@@ -43,8 +42,6 @@ final class Segment implements Closeable {
   private final Framing framing;
   private final FileChannel channel;
   private int end;
-  private FileChannel direct;
-  private ByteBuffer aligned;
 
   /** Opens the file, or creates it. */
   Segment(Path path) throws IOException {
@@ -92,17 +89,6 @@ final class Segment implements Closeable {
   /** Writes and syncs {@code batch}. */
   void append(List<LogRecord> batch) throws IOException {
     int size = Framing.sizeOf(batch);
-    if (Lab.on(Lab.DIRECT) && size <= 1 << 16) {
-      if (direct == null) {
-        direct = FileChannel.open(path, WRITE, java.nio.file.StandardOpenOption.DSYNC, com.sun.nio.file.ExtendedOpenOption.DIRECT);
-        aligned = ByteBuffer.allocateDirect(2 << 16).alignedSlice(4096);
-      }
-      ByteBuffer bytes = aligned.slice(0, size);
-      framing.write(batch, bytes, ZEROS);
-      direct.write(bytes.flip(), end);
-      end += size;
-      return;
-    }
     ByteBuf memory = ByteBufAllocator.DEFAULT.directBuffer(size);
     try {
       ByteBuffer bytes = memory.nioBuffer(0, size).slice();
@@ -158,9 +144,6 @@ final class Segment implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
-    if (direct != null) {
-      direct.close();
-    }
   }
 
   /** Fewer than {@code size} if the file ends first. */

@@ -2,7 +2,6 @@ package dev.rangefence.storage.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.rangefence.core.time.Lab;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.storage.tablet.Command.Changes;
 import dev.rangefence.storage.tablet.Command.Result;
@@ -69,7 +68,6 @@ final class Committer {
   }
 
   CompletableFuture<Reply> write(Write write) {
-    Lab.stamp(0);
     shedOverdue();
     if (queuedBytes + write.cost() > QUEUE_BYTES || hasWaited(STANDING_NANOS)) {
       return completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
@@ -153,11 +151,11 @@ final class Committer {
 
   private boolean areWritesDue() {
     return mayTakeWrite()
-        && (entriesInFlight < Lab.setting(3, MAX_SMALL_ENTRIES_IN_FLIGHT) || queuedBytes >= ENTRY_BYTES);
+        && (entriesInFlight < MAX_SMALL_ENTRIES_IN_FLIGHT || queuedBytes >= ENTRY_BYTES);
   }
 
   private boolean mayTakeWrite() {
-    return drained == null && !writes.isEmpty() && pipelineBytes < Lab.setting(2, PIPELINE_BYTES);
+    return drained == null && !writes.isEmpty() && pipelineBytes < PIPELINE_BYTES;
   }
 
   private Waiting<Write> takeWrite() {
@@ -169,7 +167,7 @@ final class Committer {
   private void submitEntry() {
     List<Waiting<Write>> someWrites = new ArrayList<>();
     for (long bytes = 0;
-        mayTakeWrite() && bytes < Math.min(ENTRY_BYTES, Lab.setting(2, PIPELINE_BYTES) - pipelineBytes);
+        mayTakeWrite() && bytes < Math.min(ENTRY_BYTES, PIPELINE_BYTES - pipelineBytes);
         bytes += someWrites.getLast().request().cost()) {
       someWrites.add(takeWrite());
     }
@@ -192,7 +190,6 @@ final class Committer {
     entriesInFlight++;
     term.submit(changes)
         .thenAccept(outcome -> {
-          Lab.stamp(11);
           entriesInFlight--;
           pipelineBytes -= bytes;
           if (outcome instanceof Outcome.Refused<Result>(Outcome.Reason reason)

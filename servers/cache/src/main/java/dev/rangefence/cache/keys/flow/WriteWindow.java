@@ -1,6 +1,5 @@
 package dev.rangefence.cache.keys.flow;
 
-import dev.rangefence.core.time.Lab;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
 import java.util.Comparator;
@@ -157,7 +156,7 @@ public final class WriteWindow {
       lastCommitNanos = sent.atNanos + tookNanos;
       baseNanos = Math.min(sent.sample ? MAX_BASE_NANOS : baseNanos, tookNanos);
     }
-    double allowedNanos = Math.max((double) Lab.setting(1, (long) FREE_NANOS), baseNanos * 1.5);
+    double allowedNanos = Math.max(FREE_NANOS, baseNanos * 1.5);
     double limitBytes = limitBytes();
     double fittingBytes = limitBytes * Math.min(2, allowedNanos / Math.max(1, tookNanos));
     if (!sent.probe && (fittingBytes < earnedBytes || (full && committed))) {
