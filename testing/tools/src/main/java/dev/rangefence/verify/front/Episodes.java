@@ -14,7 +14,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -75,8 +77,11 @@ final class Episodes {
         end loop;
       end $$
       """;
-  private static final String WRITER_BACKS_OFF =
-      "select from pg_stat_activity where application_name = 'psql' and wait_event = 'PgSleep'";
+  private static final String WRITER_WAITS_SINCE =
+      """
+      select waitstart from pg_locks join pg_stat_activity using (pid)
+      where application_name = 'psql' and locktype = 'advisory' and waitstart is not null
+      """;
 
   private final LocalCluster cluster;
   private final ApplicationDatabase database;
@@ -122,7 +127,9 @@ final class Episodes {
         Statement usurper = connection.createStatement()) {
       usurper.execute(TAKE_THE_SEAT);
       commit = CompletableFuture.runAsync(this::updateQuietPairs, Thread::startVirtualThread);
-      while (!commit.isDone() && !hasRows(usurper, WRITER_BACKS_OFF)) {
+      Set<String> waits = new HashSet<>();
+      while (!commit.isDone() && waits.size() <= 3) {
+        firstValue(usurper, WRITER_WAITS_SINCE).ifPresent(waits::add);
         Waiting.sleep(Duration.ofMillis(10));
       }
     }
@@ -130,9 +137,10 @@ final class Episodes {
     readers.checkQuietPairs();
   }
 
-  private static boolean hasRows(Statement statement, String query) throws SQLException {
+  private static Optional<String> firstValue(Statement statement, String query)
+      throws SQLException {
     try (ResultSet rows = statement.executeQuery(query)) {
-      return rows.next();
+      return rows.next() ? Optional.of(rows.getString(1)) : Optional.empty();
     }
   }
 
