@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -71,13 +72,16 @@ public final class ApplicationDatabase implements AutoCloseable {
     return server.sql("show server_version");
   }
 
-  /** What the server's present processes have used. */
-  public Duration cpuTime() {
+  /** What the server's processes have used, those that have ended too. It needs Linux. */
+  public Duration cpuTime() throws IOException {
+    String[] stat = Files.readString(Path.of("/proc/" + server.pid() + "/stat")).split(" ", -1);
+    // Its own time and that of its ended children, in hundredths of a second.
+    long ticks = Arrays.stream(stat, 13, 17).mapToLong(Long::parseLong).sum();
     return ProcessHandle.of(server.pid())
         .orElseThrow()
         .children()
         .flatMap(child -> child.info().totalCpuDuration().stream())
-        .reduce(Duration.ZERO, Duration::plus);
+        .reduce(Duration.ofMillis(10 * ticks), Duration::plus);
   }
 
   /** Waits until every cache server serves every fronted table from memory. */
