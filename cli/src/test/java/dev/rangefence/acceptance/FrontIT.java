@@ -3,6 +3,7 @@ package dev.rangefence.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ApplicationDatabase;
 import dev.rangefence.cluster.ClusterSpec;
@@ -57,6 +58,14 @@ class FrontIT {
           assertThat(metrics(server) + metrics(cluster.node("cache-2")))
               .containsPattern("rangefence_front_misses_total\\{.*table=\"t\".*} [1-9]")
               .containsPattern("rangefence_front_commit_wait_seconds_bucket\\{.*} [1-9]"));
+
+      try (RangefenceClient client = cluster.clientBuilder().copies(Copies.NONE).build()) {
+        Eventually.passes(() -> {
+          client.get(Key.of("sql/t/7"));
+          assertThat(metrics(server) + metrics(cluster.node("cache-2")))
+              .containsPattern("rangefence_front_hits_total\\{.*table=\"t\".*} [1-9]");
+        });
+      }
 
       cli.ok("front", "pause", "t");
       Eventually.passes(() ->

@@ -4,6 +4,7 @@ import dev.rangefence.cache.front.DropMessage.Drop;
 import dev.rangefence.cache.front.DropMessage.Dropped;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.fronted.ReadsByName.Counts;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
@@ -56,21 +57,22 @@ public final class Front {
             METER_PAUSE,
             () -> {
               inMemory.register(gaugeRows(), true);
-              lease
-                  .tables()
-                  .keySet()
-                  .forEach(name ->
-                      FunctionCounter.builder(
-                              "rangefence.front.misses",
-                              shared.fronting().missesOf(name),
-                              LongAdder::sum)
-                          .description(
-                              "Keys of the fronted table that this server read from the database")
-                          .tag("table", name)
-                          .register(meters));
+              lease.tables().keySet().forEach(name -> meterReads(name, shared, meters));
             });
     server.answer(DropMessage.PROTOCOL, loop, (_, request) -> drop(((Drop) request).keys()));
     shared.fronting().store().relayTo(drops);
+  }
+
+  private static void meterReads(String name, Shared shared, MeterRegistry meters) {
+    Counts counts = shared.fronting().reads().of(name);
+    FunctionCounter.builder("rangefence.front.hits", counts.hits(), LongAdder::sum)
+        .description("Keys of the fronted table that this server found in its memory")
+        .tag("table", name)
+        .register(meters);
+    FunctionCounter.builder("rangefence.front.misses", counts.misses(), LongAdder::sum)
+        .description("Keys of the fronted table that this server read from the database")
+        .tag("table", name)
+        .register(meters);
   }
 
   /** Every cache server has this meter, so that its alert and its panel always have data. */

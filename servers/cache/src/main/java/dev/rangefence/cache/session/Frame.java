@@ -7,6 +7,7 @@ import dev.rangefence.cache.keys.reads.Hits;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskTable;
 import dev.rangefence.protocol.Request;
@@ -99,6 +100,9 @@ final class Frame {
     if (version == Version.ABSENT.value()) {
       answers.absent(index, leased, ageNanos, hits.absence(keys, index, sinceNanos));
       return true;
+    }
+    if (Fronted.isVersion(version)) {
+      session.shared().fronting().reads().countHit(keys, index);
     }
     int length = entry.length();
     if (length >= Request.Read.LARGE_BYTES) {

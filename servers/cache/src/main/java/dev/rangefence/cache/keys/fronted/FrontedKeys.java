@@ -131,7 +131,7 @@ public final class FrontedKeys {
         new Flight(readers, fronting.generationFor(key), tenancy.unbrokenTenureAt(key.position()));
     flights.put(key, flight);
     counters.add(Count.STORAGE_READS);
-    fronting.countMiss(key);
+    fronting.reads().countMiss(key);
     Futures.whenDone(
         flight.tenure == null ? fronting.store().peek(key) : fronting.store().fill(key),
         loop,

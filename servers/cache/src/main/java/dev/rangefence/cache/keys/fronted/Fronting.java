@@ -11,10 +11,7 @@ import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.store.FrontedStore;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +61,7 @@ public final class Fronting {
   private static final Lease NO_CAP = () -> Long.MAX_VALUE;
 
   private final @Nullable FrontedStore store;
-  private final Map<String, LongAdder> misses = new ConcurrentHashMap<>();
+  private final ReadsByName reads = new ReadsByName();
   private volatile boolean reserved;
 
   /** Whether storage is kept out of the keys under the prefix (F10). */
@@ -94,16 +91,8 @@ public final class Fronting {
     return reserved ? null : UNRESERVED;
   }
 
-  /** Misses are counted only for the names that are given here, since readers can send any. */
-  public LongAdder missesOf(String name) {
-    return misses.computeIfAbsent(name, _ -> new LongAdder());
-  }
-
-  void countMiss(Key key) {
-    LongAdder count = misses.get(Fronted.nameOf(key));
-    if (count != null) {
-      count.increment();
-    }
+  public ReadsByName reads() {
+    return reads;
   }
 
   public boolean covers(Key key) {
