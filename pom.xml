@@ -34,6 +34,7 @@
     <!-- What only tests and measures -->
     <module>testing/tools</module>
     <module>testing/simulation</module>
+    <module>testing/iceberg</module>
     <!-- The command -->
     <module>cli</module>
   </modules>
