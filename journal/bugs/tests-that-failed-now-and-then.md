@@ -92,9 +92,26 @@ A scratch copy waited for the control's tear eight times in each race, and ran s
 | First race | 48 | 0.3 s | 1.6 s |
 | Second race, with the delay raised to 60 ms | 42 | 1.2 s | 11.2 s |
 
+The new race, made six times as long, saw no torn snapshot and no failed read in 3,000 cycles and 200,000 reads, of which 181,000 were the reader's with copies.
 So a wait of 30 s is rare and possible, and it fits the time. The wider gap helped less than we had thought: once the owner seems slow, the client also asks the backup, which is not delayed. The first wait after the change had 130 to 327 keys answered that way.
 
 The race now has a fixed number of cycles, and no control. The control only showed that some reader had once spanned both writes. Held tests now make every kind of read do so, in every run: `HeldSnapshotsIT` as before, with and without copies, and `HeldLinkedSnapshotsIT` for linked reads.
 That one holds the question about the secret, and then the answer, since a linked read looks at its own keys both before and after it asks.
+With `ReadSet.isSnapshot` always true the race fails, with 24 torn reads of 209. With `Fetched.heldAt` always true both linked reads fail, on the held answer.
 
 The same hunt found that `PlantedBugsTest` of the simulation, which takes ten minutes at the lowest priority, passed the runner's 15 minutes on a busy host. A job now counts as hung after 30.
+
+## What is nearest to its limit
+
+We ranked each timed check of one whole run by its evidence over its limit. The host stole up to 20% of the CPU during that run's scenarios.
+
+| Check | Share of the limit | What would give it slack |
+|---|---|---|
+| `owner-crash`: reads resume after the first kill | 2.5; usually about 0.4 | Less CPU in a cold cluster |
+| No read fails from a cold start: the longest read | Over 1 in `rolling-restart`, 0.63 in `churn`, 0.54 in `guard-loss` on PostgreSQL | The same |
+| `controller-outage` on PostgreSQL: no write is unknown | One was | [Done](../never-choose-a-primary.md) |
+| `owner-crash`: writes resume within 3 s of a silent cut | 0.93 | [An earlier expiry](owner-crash-misses-its-limit.md#expiry-at-the-deadline). The term and the grace leave 0.4 s on any machine |
+| `owner-crash`: the first cut's 8 s | 0.83 | The same, for a leader that waits 6 s |
+| `operators`: the longest outage | 0.80 | Not looked into |
+
+In one starved `rolling-restart`, of 487 s of CPU the compilers had 135, and the controllers 77 with their compilers. Nothing was changed for that.
