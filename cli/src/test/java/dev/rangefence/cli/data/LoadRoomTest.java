@@ -49,7 +49,7 @@ class LoadRoomTest {
               }
             });
     while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
     return thread;
   }
