@@ -123,7 +123,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Retries on a beat](retries-on-a-beat.md) | Not shipped |
 | [What a backup's read costs a starved cluster](what-a-backup-read-costs.md) | Shipped |
 | [A stall that lasts](a-stall-that-lasts.md) | Partly outdated |
-| [A flood that fills every window at once](a-flood-that-fills-every-window.md) | Shipped |
+| [A flood that fills every window at once](a-flood-that-fills-every-window.md) | Partly outdated |
+| [A budget for writes](a-budget-for-writes.md) | Shipped |
 | [A flood of refusals](a-flood-of-refusals.md) | Not shipped |
 
 ## Ownership and moves
@@ -169,6 +170,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A tick that ignores quiet tablets](a-tick-that-ignores-quiet-tablets.md) | Shipped |
 | [What a write costs in storage](write-path-in-storage.md) | Shipped |
 | [A quick commit](a-quick-commit.md) | Shipped |
+| [A small commit beside the floor](a-small-commit.md) | Not shipped |
+| [A node that uses its machine](a-node-that-uses-its-machine.md) | Shipped |
 | [The commit tail, and what a commit costs](the-commit-tail.md) | Shipped |
 | [What a write costs beside the floor](what-a-write-costs-beside-the-floor.md) | Partly shipped |
 | [Writing a value once](writing-a-value-once.md) | Not shipped |
@@ -368,6 +371,7 @@ These designs were built or begun, and left out.
 | One message for a round of fronted commits | 0dda0bdd | [fronting-tables](fronting-tables.md) |
 | Other forms of the client's lock | 3a29c3e3 | [a-thin-transport](a-thin-transport.md) |
 | Values copied outside that lock, and a lock that waiters claim | 50cefc01, 4beb5253 | [a-burst-waits-for-the-lock](a-burst-waits-for-the-lock.md) |
+| Commits with fewer hand-offs | f2cba71b | [a-small-commit](a-small-commit.md) |
 | Direct writes to the log | 3db8a614 | [what-a-write-costs-beside-the-floor](what-a-write-costs-beside-the-floor.md) |
 | Expanding values outside the lock, never measured | 68df83ca | [compression-as-a-switch](compression-as-a-switch.md) |
 | Keeping links through a stall | cb6b6eb8 | [what-a-backup-read-costs](what-a-backup-read-costs.md) |

@@ -73,6 +73,48 @@ On an idle machine too, 64 clients flooded four cache servers, beside a writer o
 
 **The target of three times its own p99 is missed,** at 4 to 33 times. The 20 ms alone are about three times. To meet it, a light write would have to pass the others inside storage too. We did not time PostgreSQL.
 
+## A shorter allowed time
+
+Nearly all of the queue stands in the log's pipeline, where no write can pass another. So we tried allowing less of it, with a switch in f2cba71b. The rig was as above, with 300 light writes a second for 3 s.
+The values took turns in random order within each of three clusters. The host was short of CPU, most in the last two. Alone, the light writer's p99 was 7.2, 10.8 and 8.3 ms.
+
+| Flood | Allowed, ms | Light p50, ms | Light p99, ms | The flood's writes a second |
+|---|---|---|---|---|
+| 20 KB | 20 | 47; 29; 103 | 309; 52; 307 | 7,272; 11,911; 4,772 |
+| | 8 | 16; 19; 20 | 33; 279; 65 | 11,788; 6,269; 8,160 |
+| | 3 | 12; 16; 13 | 23; 33; 28 | 9,738; 6,640; 8,449 |
+| 200 B | 20 | 23; 28; 29 | 49; 69; 67 | 111,994; 79,052; 63,846 |
+| | 8 | 15; 15; 16 | 29; 31; 33 | 63,422; 47,385; 39,009 |
+| | 3 | 8; 13; 10 | 17; 434; 118 | 44,062; 26,313; 30,505 |
+
+With 3 ms, the p99 beside large values is 3.0 to 3.4 times the writer's own, and the flood loses nothing that shows through the disk's noise. But a flood of small values loses half to two thirds, since it lives on large batches.
+**We kept 20 ms, so the target is still missed, here at 5 to 43 times.** The next design to try allows the short time only while a server has lately seen a light link, so that a flood that is alone keeps its rate.
+
+## Large fleets
+
+Simulated, with one loop a server. Each figure is one seed.
+
+| | Result |
+|---|---|
+| 320 clients keep 300 writes open at 2 servers, seeds 1 to 6 | None failed |
+| They keep 600 open at 100 servers, seeds 1 and 2 | 0.21% and 0.19% failed |
+| A flood of 500 B: the light writer's p99 with 9, 36 and 100 servers | 178, 227 and 3,343 ms. Goodput is over 100% |
+| A flood of 20 KB, with 9 and 36 servers | 261 and 1,043 ms. Goodput is 98% or more |
+| The same with 100 servers | **It collapses:** 32% of the goodput, 1,595 unknown outcomes, and no recovery 10 s later |
+
+A window holds at least one write, so a fleet of more than 23 exceeds the budget with values of 20 KB. We take the collapse to be [the old one](a-flood-that-fills-every-window.md#the-collapse), but did not trace it.
+
+The light writer's second is the queue's whole wait. In a large fleet each of the flood's links offers so little to one server that `Ranks` can hardly tell the light one from them.
+
+| `Ranks`, with 36 servers and 20 KB | Light p99, ms | Equal writers that failed, with 600 open |
+|---|---|---|
+| A memory of 4 s, and light below half of the typical: shipped | 1,043 | 0 in the first table |
+| Light below the typical | 402 | 0.14% |
+| A memory of 16 s | 628 | 0 |
+| 16 s, and light below three quarters | 337 | 0 |
+
+The last row looks right, on one seed. It moves the simulation's schedules, and came too late for those to be checked again.
+
 ## Wrong guesses
 
 - **That the budget alone would serve a large fleet.** At 100 servers a window holds one write and a commit takes 400 ms, so the third write in a line was refused, and came back at the line's end. The longer wait cured that, and not the window.
@@ -81,4 +123,5 @@ On an idle machine too, 64 clients flooded four cache servers, beside a writer o
 ## Tests that changed
 
 `WriteWindowTest` asked for 50 ms of queue at any speed of storage, and that a surplus close the window to under five writes. Those were the old rule's own figures, and the second was the bug. It now asks for 20 ms and the budget, within narrower bounds.
+The test of a surplus is back with its old bounds, for one server of 20. Its writes are now replaced as they end, as waiting writes do. If all end at once and none waits, the new rule reopens to 9 writes in that time, where the old one passed 30.
 `FanOutTest.theQueueAfterAStallMostlyDrainsAtOnceAndNeverLasts` failed at seed 4 on one draft. It passes on the final one, whose events are drawn differently. We have not compared how often a seed fails with the old rule and the new.

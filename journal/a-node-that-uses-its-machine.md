@@ -75,8 +75,44 @@ Our guess is that the copy kept its eight chunks in flight over all files, so ea
 
 Two checked soaks with kills, pauses, wipes, moves and a block cache of 1 MB gave no wrong or lost answer, in 20 minutes.
 In the first, a key was out for 161 s on a starved machine. A majority was down for about 55 s of that, and **the rest is unexplained**.
-By reading, it found that a `prepare` that throws would leave the apply waiting for ever. That is fixed, and has no test.
+By reading, it found that a `prepare` that throws would leave the apply waiting for ever. That is fixed, and `PrepareTest` has the case.
+
+We later read the new code for a way to stay stuck. The soak's logs were gone, and we did not repeat it, so **those 100 s are still unexplained**. [A starved cluster](bugs/a-starved-cluster-stays-out.md) had kept keys out for 84 s before these changes.
+
+| Suspect | Finding |
+|---|---|
+| A window loses room | Every sending ends, and gives its room back. An empty window always takes one write. `WriteWindowTest` has a thousand failures in a row |
+| A look-up never ends | Workers need no loop and no lock of the engine's. A read that hangs deposes the leader |
+| A look-up fails | **A fault:** an unexpected exception ended one of the 16 lines of work for good, and its keys were read on the loop from then on. That is slow, and not stuck. It is fixed |
+| A look-up outlives a direct load, which changes records without asking for their heads | Each load drops all look-ups. `EditsTest` now mixes the two |
+| Lanes share state that one loop used to guard | What they share is synchronized, or has a loop of its own |
+| A peer of 0.4, or one that is starting | Each new connection asks for the lane first, so nothing remembers a wrong guess. The rolling upgrades from 0.4.1 pass on real processes |
+
+## Beside etcd, and a refill
+
+Three nodes without TLS shared one disk and 32 idle cores. etcd 3.4 ran just before them, three times in all. Each flood kept 384 writes of 20 KB open for 10 s, or 1,024 of 200 B for 4 s.
+Ours came after every key had been written once, and etcd's began nearly empty. `lab/run.py etcd cpu_and_refill` in f2cba71b runs it.
+
+| | Ours | etcd |
+|---|---|---|
+| 20 KB: CPU a write on all three nodes, µs | 1,036; 755; 719 | 1,506; 814; 963 |
+| Writes a second | 6,828; 10,528; 7,434 | 4,191; 7,495; 5,549 |
+| 200 B: CPU a write, µs | 109; 107; 113 | 302; 294; 309 |
+| Writes a second | 111,844; 119,167; 116,993 | 28,085; 28,326; 24,753 |
+
+**A flooded write costs less than etcd's in every pair,** though the ranges for 20 KB overlap. At 3,000 a second it [cost more](what-a-write-costs-beside-the-floor.md#beside-etcd-on-a-quiet-machine), and we have not measured that again.
+
+Then one node was wiped, under 70% of that run's rate.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Level again after, s | 9.6 | 17.1 | 11.5 |
+| MB on its disk then | 4,208 | 4,675 | 3,515 |
+| Writes a second, offered; taken | 4,780; 4,612 | 7,370; 3,802 | 5,204; 3,788 |
+| Writes that failed | 7 | 14,941 | 21 |
+
+Each refill ended, and no disk was called stalled. **But in two runs it ended at the writes' expense,** so this does not show that it outruns them. The copy and all three nodes' writes share the one disk here.
 
 ## Not run
 
-A rolling upgrade from 0.4.1 on real processes, a full disk with several flushes at once, and a comparison of a write's CPU with etcd's.
+A full disk with several flushes at once.
