@@ -113,6 +113,24 @@ Then one node was wiped, under 70% of that run's rate.
 
 Each refill ended, and no disk was called stalled. **But in two runs it ended at the writes' expense,** so this does not show that it outruns them. The copy and all three nodes' writes share the one disk here.
 
+## A sound disk that stalled on full cores
+
+During a large load on machines of three cores, a node called its disk stalled four times in 200 s. Flushes and compactions [ran at nice 10](whose-turn-on-a-core.md), so the loops took the CPU until RocksDB held their writes back.
+That work cannot be put off, just as the garbage collector's cannot. So it now keeps its full share, and only its long slices remain.
+
+Three nodes shared three cores, under a flood of 20 KB for 25 s. The builds ran in the order old, new, new, old, beside other work on the same disk. The new one also had some unrelated changes.
+
+| | Nice 10 | Full share |
+|---|---|---|
+| Times that RocksDB slowed or stopped writes | 45; 80 | 0; 0 |
+| Times that a disk was called stalled | 1; 0 | 0; 0 |
+| Writes a second | 2,274; 2,999 | 3,101; 3,109 |
+| Their p99, ms | 733; 440 | 389; 473 |
+| The p50 at 1,000 a second afterwards, ms | 16.5; 5.1 | 9.4; 6.4 |
+| The p99 then, ms | 107; 30 | 33; 20 |
+
+Our first try, with values of 1.5 KB, slowed neither build. We have not repeated the large load, nor timed a hot key's readers, for whom the nice value was chosen.
+
 ## Not run
 
 A full disk with several flushes at once.

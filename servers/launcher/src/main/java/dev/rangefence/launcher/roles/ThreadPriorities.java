@@ -57,7 +57,7 @@ final class ThreadPriorities {
   private static final Pattern COMMIT_PATH =
       Pattern.compile(
           "(raft|groups|links|controller)-\\d.*|JRaft-(NodeImpl|LogManage|FSMCaller).*");
-  private static final Pattern BULK = Pattern.compile("(C2 Compiler|rocksdb:).*");
+  private static final Pattern VITAL = Pattern.compile("(ZWorker|C1 Compiler|rocksdb:).*");
 
   private final Role role;
   private final Map<LinuxThread, String> names = new HashMap<>();
@@ -93,15 +93,15 @@ final class ThreadPriorities {
 
   /**
    * The terms that a thread starts with. Null leaves it as it is. The collector keeps its full
-   * share, since every thread stops if it falls behind. So does the first compiler, without which
-   * code is interpreted, and the second beside loops that can fill their cores: see {@link
-   * RightOfWay}.
+   * share, since every thread stops if it falls behind, and so do flushes and compactions, for
+   * which commits stop. So does the first compiler, without which code is interpreted, and the
+   * second beside loops that can fill their cores: see {@link RightOfWay}.
    */
   static @Nullable Terms termsOf(Role role, String threadName) {
     boolean commits = role == Role.STORAGE || role == Role.CONTROLLER;
-    if (threadName.startsWith("ZWorker") || threadName.startsWith("C1 Compiler")) {
+    if (VITAL.matcher(threadName).matches()) {
       return PATIENT;
-    } else if (BULK.matcher(threadName).matches()) {
+    } else if (threadName.startsWith("C2 Compiler")) {
       return commits ? YIELDING : PATIENT;
     } else if (threadName.startsWith("lease-")) {
       return PROMPT; // A move passes it five times.
