@@ -113,7 +113,8 @@ The light writer's second is the queue's whole wait. In a large fleet each of th
 | A memory of 16 s | 628 | 0 |
 | 16 s, and light below three quarters | 337 | 0 |
 
-The last row looks right, on one seed. It moves the simulation's schedules, and came too late for those to be checked again.
+With 9 servers of one loop and 36 of eight, the last row's p99 was 131 and 137 ms for 500 B, against the shipped 178 and 182. For 20 KB it was 302 and 227, against 261 and 371.
+So it looks right, on one seed. It moves the simulation's schedules, and came too late for those to be checked again.
 
 ## Wrong guesses
 
