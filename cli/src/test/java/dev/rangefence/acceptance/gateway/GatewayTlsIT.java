@@ -18,7 +18,10 @@ import io.lettuce.core.RedisConnectionException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SslOptions;
 import io.lettuce.core.api.sync.RedisCommands;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +30,11 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class GatewayTlsIT {
   @Test
-  void onlyKnownUsersGetInAndOnlyAsFarAsTheirRights() throws Exception {
+  void onlyKnownUsersGetInAndOnlyAsFarAsTheirRights(@TempDir Path folder) throws Exception {
     ClusterSpec spec =
         ClusterSpec.defaults()
             .withTls()
@@ -73,8 +77,13 @@ class GatewayTlsIT {
 
       writesOnlyWithVersions(connect(lettuce, gateway, exact));
 
+      // Nothing has been sublet, so only the end of all subleases can change the board (U1).
+      String name = (String) call(reading, "RF.READ.LEASED 0 GET unleased").get(1);
+      Path board = Path.of(name.split(":", 3)[2]);
+      Path before = Files.copy(board, folder.resolve("board"));
       keyring.removeUser("reader");
       assertThat(Waiting.until(Duration.ofSeconds(30), () -> !mayRead(reading))).isTrue();
+      assertThat(Waiting.until(Duration.ofSeconds(30), () -> differ(before, board))).isTrue();
       assertThat(Files.readString(cluster.node("gateway-1").log()))
           .doesNotContain(admin.secret(), reader.secret(), "hush-hush");
     }
@@ -88,6 +97,14 @@ class GatewayTlsIT {
     }
     call(redis, grant);
     assertThat(redis.get("{s}e1")).isEqualTo("v");
+  }
+
+  private static boolean differ(Path one, Path other) {
+    try {
+      return Files.mismatch(one, other) >= 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static List<Object> call(RedisCommands<String, String> redis, String command) {
