@@ -315,13 +315,6 @@ def test_a_snapshot_with_copies_is_interrupted_at_each_line(
     assert line > 100
 
 
-def test_a_hit_under_an_unchanged_board_gives_no_other_thread_a_turn(
-    gateway: Gateway, holder: Client, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.delattr(os, "pread")  # It lets go of the interpreter's lock.
-    assert (holder.get("a").value, len(gateway.commands)) == (b"old", 1)
-
-
 def test_text_and_bytes_name_the_same_copy(gateway: Gateway) -> None:
     client = Client(redis.Redis())
     gateway.write(b"odd", b"\xc3\xa9\xff")

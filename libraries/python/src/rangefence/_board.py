@@ -4,7 +4,6 @@ There is no lock here. Each notice can be applied twice, and the position moves 
 threads may race, and a signal or a fork may come between any two lines.
 """
 
-import ctypes
 import os
 import struct
 import weakref
@@ -16,9 +15,6 @@ RECALLED, EXTENDED = 1, 2
 
 _WHOLE = 0x2144DF1C
 """The CRC-32 of any bytes that end in their own CRC-32."""
-
-_Notice = ctypes.c_char * NOTICE.size
-_NOTICE_BYTES = ctypes.c_size_t(NOTICE.size)
 
 
 class Term:
@@ -47,9 +43,6 @@ class Board:
         self.ended = False
         self.recalled: set[int] = set()
         self._terms: dict[int, Term] = {}
-        self._end: tuple[ctypes.c_long, bytes] | None = None
-        # os.pread would let other threads run, and this one then wait 5 ms for its next turn.
-        self._pread = ctypes.PyDLL(None).pread
 
     def extend(self, serial: int, monotonic: int, wall: int) -> Term:
         """Only once the recalls before this deadline have been applied (R4)."""
@@ -61,11 +54,6 @@ class Board:
 
     def catch_up(self) -> bool:
         """Says whether it has applied every notice that was published before this call."""
-        end, now = self._end, _Notice()
-        if end is not None and not self.ended:
-            self._pread(self._file, now, _NOTICE_BYTES, end[0])
-            if now.raw == end[1]:  # The notice of a lap ago is still in the next one's place.
-                return True
         position, ahead = self._position, 2
         while not self.ended:
             try:
@@ -81,7 +69,6 @@ class Board:
                 number, subject, monotonic, wall, kind = NOTICE.unpack(notice)
                 if number == position - NOTICES:
                     self._position = position
-                    self._end = ctypes.c_long(position % NOTICES * NOTICE.size), notice
                     return True
                 if number == position and kind == RECALLED:
                     self.recalled.add(subject)
