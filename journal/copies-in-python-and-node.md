@@ -31,7 +31,7 @@ A reader also asks the gateway once a second, whatever it holds. That bounds the
 
 ## Figures
 
-These are rough: they are from two cores of a busy machine, with the cluster on the same two. A check of four steps and 18 clauses from blocking Python, in three runs of 1 s:
+The first figures were from two cores of a busy machine, with the cluster on the same two. A check of four steps and 18 clauses from blocking Python, in three runs of 1 s:
 
 | | p50, µs | p99, µs | Commands a second |
 |---|---|---|---|
@@ -39,9 +39,66 @@ These are rough: they are from two cores of a busy machine, with the cluster on 
 | With copies | 28; 30; 20 | 49; 60; 42 | 1 |
 
 At best it took 17.6 µs: 5.4 in the application's own code, 2.8 for an empty snapshot, and the rest at about 0.5 for each clause.
-In `bench groups` on those cores, blocking Python took 47 and 72 µs beside SQL's 95 and 91, which misses the aim of a third. Most other rows never got warm there, and took milliseconds.
 
-The first check on a new cluster took 270 ms on those cores, in steps of 35 to 96 ms. With the same keys, a step fell to 0.1 ms over about 4,000 steps. So we take the cost of a cold check to be the servers' code, which is not compiled yet. We did not profile it, or change it.
+[The published figures](../docs/performance.md#from-python-and-node) are one run of `bench groups` on 12 cores, of which the host took 7%. Memberships now change 20 times a second in it, as they do for Java. No answer was wrong.
+A second run had four cores, 2,000 users and 5,000 tables. Blocking Python took 64 to 65 µs beside SQL's 141 to 145, asyncio 64, 952 and 66 beside 157 to 220, and Node 31 to 50 beside 116 to 269.
+
+| Aim | Result |
+|---|---|
+| A hot check in a third of SQL's time | Node meets it: 45 to 46 µs against 139 to 499. Python misses it: 52 to 75 against 118 to 133, and once 316. In an earlier sitting SQL took 245 to 385 and the three clients 28 to 85, but for two runs of about 2 ms |
+| Twice SQL's rate with 16 callers in one process | Missed: 0.4 to 1.2 times. SQL's work is on 16 other cores, and ours is all in the caller's thread. asyncpg spends about 40 µs there, so we would have to take 20 |
+| The same with 16 processes | 0.7 to 3.0 times, and over 2 in four of nine turns. Other work shared the cores, so this is not settled |
+| A cold check near one round trip for each step | Only once the servers' code is compiled, and the trip is one to storage. See below |
+
+### A cheaper hit
+
+The benchmark's check against a scripted gateway, on a machine that ran it three times slower than the one above. CPU time is the best of seven, in three alternating runs.
+
+| | Blocking, µs | asyncio, µs | 16 threads, a second | Beside one busy thread, a second |
+|---|---|---|---|---|
+| Before | 70; 79; 60 | 69; 80; 62 | 13,600; 11,300; 13,200 | |
+| **A clause is text, and records have slots** | 58; 59; 52 | 60; 60; 58 | 13,200; 14,200; 16,500 | 10,000; 10,600; 11,900 |
+| And `pread` through `ctypes`, which keeps the interpreter's lock (ccc419d7) | 51; 60; 55 | 57; 60; 56 | 15,000; 14,900; 16,400 | 6,900; 6,900; 6,700 |
+
+We had expected `os.pread` to hand the lock over, and the caller then to wait 5 ms for it. Its p90 beside a busy thread was 83 µs either way. The call seems to be over before the other thread wakes. So the last row was taken out again.
+
+In Node no part stood out. Of 54 µs, we saved 0 to 8 with each of: one flattening of a clause's id, no `await` of a known answer, a plain `found`, and no handler on each call's promise. All four gave 42 and 45.
+The last two change behaviour, and even all four meet no further aim, so none shipped.
+
+### The cold check
+
+161,000 keys were imported, and one caller then checked a new user against a new table each time. One run on 12 cores, of which other work shared five:
+
+| Checks | p50, ms | Commands | CPU for each, ms: storage | Cache servers | Gateway | Their compilers | Python |
+|---|---|---|---|---|---|---|---|
+| The first | 242 | 4 | 131 | 91 | 319 | 195 | 32 |
+| The next 10 | 40 | 4 | 33 | 25 | 20 | 54 | 4.4 |
+| 100 | 25 | 4 | 19 | 13 | 9.6 | 18 | 1.7 |
+| 400 | 17 | 4 | 11 | 6.5 | 4.3 | 8.8 | 1.3 |
+| 1,500 | 12 | 3.2 | 6.7 | 3.9 | 2.4 | 4.8 | 1.0 |
+| 3,000 | 8.6 | 3 | 5.0 | 3.1 | 1.6 | 2.8 | 0.9 |
+| 3,000 | 6.7 | 3 | 4.0 | 2.4 | 1.1 | 2.0 | 0.9 |
+
+A step then took 2.0 ms. Alone, one listing that only storage has took 1.6, one such key 1.1, and a key that the gateway has 0.07. So a step is about one miss, and we found no second trip to remove.
+The 9 to 14 ms that we had seen are such misses in code that is not compiled yet. Storage has half of the CPU, and the gateway a sixth, so a rehearsal in the gateway could gain little. We built none, and **the cold check is no quicker than it was**.
+A cache server's rehearsal has no listings, and storage has no rehearsal. That is where to begin.
+
+### Runs of 2 ms
+
+Two of nine early runs had a p50 of about 2 ms. `bench groups` now counts the gateway's commands, and each turn with such a p50 has since had over one for each check: its process was filling its copies. That takes about 2,000 commands.
+A new process does so once. But in both whole runs since, asyncio's one caller did so again in its third turn, and once its p50 was 952 µs. We suspected moves, or a notice that ends all. A watcher on the board saw neither then.
+
+A sublease rests on the lease of whichever gateway thread read the key first, and only that thread's own reads renew a term that has lapsed. A reader on another thread thus loses everything in a lull, and its thread must lease each key anew.
+We showed that with two threads and 200 keys, which reader A filled and reader B then took from it. Each figure is the commands for one pass over the keys, after a lull of 7 s:
+
+| Who reads first | A | B |
+|---|---|---|
+| A | 2, 0, 0 | 1, 0, 0 |
+| B, twice with the same result | 200, 0, 0 | 200, 200, 0, 0 |
+
+That fits the benchmark, where asyncio follows blocking Python and rests during SQL's turns, but we did not trace it there. **It is not fixed.** It costs time and no freshness.
+The cure that we would try: the board keeps its sublet terms, and a command that asks for subleases has the loop of each lapsed one send a ping.
+The watcher also saw bursts of 240 to 830 recalls in a second, in a run with seven moves. A move recalls all of a range's keys, and one tag has a tenth of the tables.
 
 ## Checks
 
@@ -60,6 +117,22 @@ With a single freeze, the reader that ignored deadlines was not caught. A reader
 
 An independent test kept its own record for ten minutes: 842,000 reads from forked threads, cancelled tasks and Node, with cut and delayed links, killed nodes, dropped guards and 10,000 recalls at once. None was stale or torn, and 25,913 of 30,219 were stale once Python ignored recalls.
 It also withdrew rights, restored a cluster behind a running gateway, and measured 1.06 MB of heap at a limit of 1 MiB. A write beside a frozen reader took 12 ms. It noted that we had turned copies off in more tests of links than needed it, so those with a new client for each fault have them on again.
+
+A later soak had nine kinds of reader, with both packages installed outside the checkout, and a fronted row that moves between two keys. It ran on the CPU that a whole test run left over.
+
+| Reader | Reads in 120 s, under all nine faults | Stale or torn | Stale in 25 s, when it ignores recalls |
+|---|---|---|---|
+| Threads; under signals; cancelled tasks | 692,544; 636,864; 285,760 | 0 | 82%; 92%; 87% |
+| Node | 814,193 | 0 | 54% |
+| Python and Node in a time namespace that is 60 s behind | 753,280; 805,044 | 0 | 83%; 58% |
+| gunicorn with gevent, forked after the first reads | 41,363 | 0 | 90% |
+| uvicorn | 5,738 | 0 | 96% |
+| Node's cluster module | 84,637 | 0 | 53% |
+
+The last column also shows that each kind does use its copies. The Python of that run still had the `pread` through `ctypes`.
+
+For a pod we used namespaces, since we have no kubelet: a gateway with TLS and a reader, each with its own user, processes, mounts and clock, on one `/dev/shm`. 5,000 reads after a write took 1 to 11 commands, and the reader could not write, `chmod` or delete the file.
+With a `/dev/shm` of its own, every read was a command. No machine was really suspended: that case rests on the model and on scripted clocks.
 
 ## Wrong guesses
 
