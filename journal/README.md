@@ -243,6 +243,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Fronting a team's existing tables](fronting-tables.md) | Shipped |
 | [Rounds for fronted commits](rounds-for-fronted-commits.md) | Shipped |
 | [Making fronting cheap for the database](cheap-fronting.md) | Shipped |
+| [Fronting Iceberg's JDBC catalog](an-iceberg-catalog.md) | Shipped |
 | [Comparing fronted reads with SQL, by seed](comparing-fronted-reads-with-sql.md) | Shipped |
 | [Proofs that a fronted database cannot forge](fronting-proofs.md) | Shipped |
 | [Never choose a primary](never-choose-a-primary.md) | Shipped |

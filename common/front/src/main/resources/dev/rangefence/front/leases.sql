@@ -88,7 +88,7 @@ begin
     union all select xmin from pg_trigger where tgrelid = any (parts)) every_row);
 end $$;
 
--- What survey() gives under the caller's snapshot. It takes a fifth of a millisecond for each name, so the session
+-- What survey() gives under the caller's snapshot. It takes about a millisecond for each name, so the session
 -- keeps the last one in its settings, for as long as nothing has committed, or those versions are the same.
 create function kept_survey(out shape bigint, out names text[], out problems text[]) language plpgsql stable as $$
 declare
