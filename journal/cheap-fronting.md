@@ -47,7 +47,8 @@ The next thing to try is a mailbox of sequences for the usual commit of a few sh
 
 Each renewal surveyed every name, which took a whole core at 500 names. The survey is what notices, within 2 s, DDL that no event trigger saw, so doing it less often would have weakened that.
 Instead the session keeps its last survey, and repeats it only if a digest of the catalog rows that it read has changed. While nothing at all commits, even the digest is skipped.
-An idle database now uses 2% of a core with 1 name and with 501. That rest is the logins, the renewals and the relay's rounds.
+An idle database then seemed to use 2% of a core with 1 name and with 501. That rest is the logins, the renewals and the relay's rounds.
+A later run, which also counts the processes that have ended, found 9 to 10%. We suppose that most of the difference is the logins that look for a new primary, and did not check.
 
 ## Changing a name
 
@@ -60,6 +61,54 @@ A key of over 512 bytes is read but never kept. A post has 127 locks, and 4 KiB 
 Each read waited out its 5 s before the application could ask SQL. A read of a fronted key now fails at once when no server has answered for a second. Other keys go on waiting, since their callers have nowhere else to go.
 A client dials only while reads wait. So the failed read's attempt stays in line, and a caller that reads less than once a second always waits its second, or it would be failed for an outage that has long ended.
 
+## Hits by name
+
+We first left these out, since each hit would have parsed its key. But a hit already has its entry's version, whose high bits say whether it is fronted. So other keys pay one comparison, and a fronted one a look-up of its name. That look-up was not timed by itself.
+
+## Each target, measured
+
+Three runs of `bench front --sync`, on 8 cores of a machine whose other 24 were busy. No quiet machine was free, so the times are rough.
+
+| Target | Runs | |
+|---|---|---|
+| A miss costs the database at most 3 times its `SELECT` | 524, 562, 485 µs. `SELECT`s in a loop: 25, 30, 29. At the misses' pace: 210, 184, 172 | **Missed** against the loop, at 17 to 21 times. At the same pace 2.5, 3.1 and 2.8 times |
+| A paused table carries what SQL would | 295, 262, 203 µs | **Missed:** 7 to 12 times the loop's, and 1.2 to 1.4 times the paced one's |
+| A commit takes at most 0.5 ms longer | 2.19, 2.04, 1.92 ms longer | **Missed** |
+| 300 writers commit as many as 16 | 54%, 46%, 48% | **Missed.** Each run of 4 s includes its 300 logins, and each backend's first compilation of our functions |
+| Others' locks cost nothing | 10,000 add 9.6, 7.9, 9.5 ms | **Missed** |
+| A thousand names cost an idle database under 2% of a core | 9.0% with one name, and 10.0% with 1,001. One run, on four cores | **Missed** in all, though the names add only 1% |
+
+An earlier figure for a miss, 4.5 to 4.9 times, lies between the two ratios. Which is fair depends on the application: a database that serves a `SELECT` every millisecond wakes for each, and a saturated one does not. Under load misses share statements, which this does not measure.
+The CPU is that of all the database's processes, so its background work is in both sides, and flatters the paced ratio a little.
+
+### Where a miss goes
+
+With pgbench and its backend on one core, the backend's CPU in µs, three times each:
+
+| | |
+|---|---|
+| The bare `SELECT` | 75, 28, 25 |
+| The shortcut | 69, 56, 52 |
+| A shortcut for one key, with no `unnest` | 60, 51, 51 |
+| The shortcut after an empty function | 74, 80, 136 |
+| The shortcut after a probe that only takes its lock and gives it back | 90, 110, 141 |
+| The shortcut after the whole probe | 214, 221, 220 |
+| The same, but the probe sets no search path | 243, 213, 280 |
+
+We hoped for one dear call in the probe. Leaving out the generation, the secret, the intent, the standbys, the log's position or the flush, each in turn, saved no more than the noise, which was a fifth and more.
+Even an empty second statement comes to about three times the `SELECT`. So that target needs misses with no probe. An owner would then have to remember its recent drops until it learns that their writers have ended, also across a move. That is a new safety argument, and was not built.
+
+### What we did not build for commits
+
+- A writer could skip its round for a key that no cache has. This benchmark writes only such keys, so it would look excellent. But a catalog reads a row before it writes it.
+- A mailbox of sequences would spare the relay `pg_locks`. It needs about nine sequences for each of 64 boxes to carry one of Iceberg's keys, and leaves the chain of eight wake-ups in a commit as it is.
+
+### The survey
+
+A survey of 1,000 tables took 1.2 to 1.4 s, where we had written a fifth of that. Our first guess was stale statistics, but neither `ANALYZE` nor `enable_seqscan` changed it. Three quarters go to `tree` and `kind_of`, SQL functions that PostgreSQL 15 plans at each call.
+Each server does it once after a change. In PL/pgSQL their plans would be kept, but they also run in the event triggers, as a superuser, and we had no time to test that change.
+A renewal with 1,001 names takes 2 to 4 ms while nothing commits, and 17 ms after any commit.
+
 ## Not done
 
-Hits are not counted by name, since that would parse each key on the path of every hit. There is no example for Iceberg's `JdbcCatalog` yet.
+A long script's cost is still not timed. [The Iceberg example](an-iceberg-catalog.md) and [the commit that waited 13 s](bugs/a-fronted-commit-waited-13-seconds.md) have their own entries.
