@@ -57,6 +57,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Which copies a client keeps](client-admission.md) | Shipped |
 | [Flat copies, and what a blocked thread costs](flat-copies.md) | Shipped |
 | [Room for copies that grows, in slabs](room-for-copies.md) | Shipped |
+| [A room that grows sooner, and values that are copied before the lock](a-room-that-grows-sooner.md) | Shipped |
 | [Granting read leases without leaving the link's thread](read-leases-at-the-owner.md) | Shipped |
 | [Lease a key only where that saves messages](leases-that-save-messages.md) | Shipped |
 | [Read leases on quiet links](leases-on-quiet-links.md) | Shipped |
@@ -373,6 +374,7 @@ These designs were built or begun, and left out.
 | Other forms of the client's lock | 3a29c3e3 | [a-thin-transport](a-thin-transport.md) |
 | Values copied outside that lock, and a lock that waiters claim | 50cefc01, 4beb5253 | [a-burst-waits-for-the-lock](a-burst-waits-for-the-lock.md) |
 | Commits with fewer hand-offs | f2cba71b | [a-small-commit](a-small-commit.md) |
+| Spare threads that spin in a burst, and a replay of 300 million keys | 4bb1cce0 | [a-room-that-grows-sooner](a-room-that-grows-sooner.md) |
 | Direct writes to the log | 3db8a614 | [what-a-write-costs-beside-the-floor](what-a-write-costs-beside-the-floor.md) |
 | Expanding values outside the lock, never measured | 68df83ca | [compression-as-a-switch](compression-as-a-switch.md) |
 | Keeping links through a stall | cb6b6eb8 | [what-a-backup-read-costs](what-a-backup-read-costs.md) |

@@ -1,6 +1,6 @@
 # A burst waits for the client's lock
 
-Status: the cause is known, and no remedy ships. Commit 50cefc01 has the variants and their rig. Commit 4beb5253 has the first two in a form fit to review.
+Status: the cause is known, and only variant C [has shipped since](a-room-that-grows-sooner.md#copying-before-the-lock). Commit 50cefc01 has the variants and their rig. Commit 4beb5253 has the first two in a form fit to review.
 
 ## The problem
 

@@ -129,4 +129,4 @@ We replayed 33,000 reads a second of 300 million keys through the table, with va
 | 1.5 | 4.45; 3.99; 3.58; 3.51 | 385; 1,001 | 64 |
 | **2** | 4.49; 4.07; 3.69; 3.52 | 298; 1,002 | 63 |
 
-The sketch's noise is about one read, so the first row takes a gigabyte for nothing. We kept a margin from that edge. The full gain, 24% of keys and bytes, so takes about twenty minutes.
+The sketch's noise is about one read, so the first row takes a gigabyte for nothing. We kept a margin from that edge. The full gain, 24% of keys and bytes, so takes about twenty minutes. ([It now takes three.](a-room-that-grows-sooner.md))
