@@ -63,6 +63,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Read leases on quiet links](leases-on-quiet-links.md) | Shipped |
 | [The tail of many light clients](many-light-clients.md) | Shipped |
 | [One fetch for a crowd](one-fetch-for-a-crowd.md) | Shipped |
+| [Repeaters for a crowd](repeaters-for-a-crowd.md) | Shipped |
+| [Repeaters on full cores, and the onset of a crowd](repeaters-on-full-cores.md) | Shipped |
 | [Keeping decoded values](keeping-decoded-values.md) | Shipped |
 
 ## Reads of keys that are being written

@@ -1,6 +1,6 @@
 # Repeaters for a crowd
 
-Status: built and found safe, but held back, since it is slower on full cores. Evidence: real processes on one idle machine of 32 cores, the simulation of a fleet, a Spin model and seeds. It has not run on many machines.
+Status: current. [A later entry](repeaters-on-full-cores.md) mends the loss on full cores, and shortens the onset. Evidence: real processes on one idle machine of 32 cores, the simulation of a fleet, a Spin model and seeds. It has not run on many machines.
 
 ## The problem
 
@@ -40,7 +40,7 @@ Each loop has its own copy and its own link to the owner, so a read changes no t
 The prototype's hint lapsed after 10 to 20 s. With subleases that is wrong: the hints of a quiet crowd would all have lapsed by its first write, and all would go to the owner.
 So a client keeps the hint until a server takes it back. Repeaters report their reads to the owner five times a second, beside the request that renews their lease, and the owner adds the clients' samples. A stale hint costs one or two reads an extra hop.
 
-Many reads are not enough to make a crowd: one busy client must keep its direct lease. The owner counts links, in 64 bits for each sought key.
+Many reads are not enough to make a crowd: one busy client must keep its direct lease. The owner counts the links of each sought key.
 
 The hint was first a message of its own, in the same packet as the answer. The simulation charges for each message, and a quiet onset on two servers had a p99 of 110 ms. As a field of the answer it had 35 ms, and old clients skip it.
 
@@ -81,7 +81,7 @@ In the simulation, 600 clients on 8 servers of 17,600 messages a second, with le
 | 6 times a second | 358 to 473 | 35; 7 | 361 to 492 | 17 to 22 |
 | 333 times a second | 458 to 577 | 72; 7 to 8 | 489 to 686 | 18 to 20 |
 
-## On full cores it loses
+## On full cores it lost
 
 The aim was to be no worse there. We ran 300 clients and 4 servers with storage and the controllers, all on four cores, with and without repeaters side by side. Leases were asked for from 16 reads. No answer was stale or torn, and nearly all runs had errors.
 
@@ -103,8 +103,6 @@ It found the loss on full cores first: after all servers had been killed, 1,473 
 It suggested calling a key crowded only while its owner's loop is behind.
 
 ## What is left
-
-- **Full cores,** as above. The owner is behind there too, so that test alone will not do. What sets the useful case apart is that the owner is behind and the repeaters are not.
 
 - **The onset.** Each client learns of the crowd from one read at the owner, which is 600 reads in a few tens of milliseconds. On small servers that is the p99 above.
   We did not build hints that other servers push. By the timeline of the simulation, a repeater hears of the crowd when over half of the clients have already asked. An owner that told the repeaters itself might halve the onset, at the price of a message to every client for every crowd.

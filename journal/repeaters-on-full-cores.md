@@ -1,0 +1,86 @@
+# Repeaters on full cores, and the onset of a crowd
+
+Status: current. Evidence: real processes on one machine of 32 cores, and the simulation of a fleet. Most cases have two runs or one, so only large gaps count. Nothing has run on many machines.
+
+## Full cores
+
+With all processes on four cores, [repeaters](repeaters-for-a-crowd.md) had a worse median than the owner alone in 11 of 11 pairs.
+
+We ran `bench one-key` with 300 clients and 4 servers, eight clusters side by side on four cores each, for 15 s after 15 s of warm-up. A script read each thread's time on a core and its waits for one.
+Commit e1908e4a has it and the switches. A third round of the first two cases did not get past loading, since the host took half of the time, and it took a sixth in the first round shown. No answer was stale or torn, and most runs of every variant had errors.
+
+| Writes; queries a second | Variant | Query p50, ms | Query p99, ms | Local reads, % | Messages a query | Server µs a query |
+|---|---|---|---|---|---|---|
+| 6; 12,000 | The owner alone | 0.16; 0.64 | 133; 125 | 66; 65 | 0.45; 0.40 | 61; 58 |
+| | Repeaters | 1.4; 13 | 237; 309 | 26; 15 | 0.76; 0.75 | 93; 90 |
+| | With leases from 4 reads | 0.22; 1.2 | 240; 116 | 69; 59 | 0.39; 0.47 | 73; 74 |
+| | **None on full cores** | 0.14; 0.62 | 326; 180 | 66; 66 | 0.47; 0.38 | 57; 58 |
+| 6; 24,000 | The owner alone | 0.21 | 133 | 68 | 0.27 | 34 |
+| | Repeaters | 13 | 387 | 22 | 0.55 | 47 |
+| | With leases from 4 reads | 0.86 | 651 | 59 | 0.26 | 37 |
+| | **None on full cores** | 0.13 | 89 | 73 | 0.24 | 32 |
+| 400; 12,000 | The owner alone | 20; 64 | 211; 889 | 17; 18 | 0.78; 0.58 | 76; 67 |
+| | Repeaters | 41; 123 | 389; 836 | 16; 15 | 0.72; 0.57 | 91; 82 |
+| | With 1 s of patience, and never barred | 101; 113 | 1,160; 901 | 17; 14 | 0.62; 0.61 | 85; 85 |
+| | **None on full cores** | 11; 55 | 268; 438 | 18; 17 | 0.77; 0.59 | 72; 68 |
+| 400; 6,000 | The owner alone | 4.9 | 201 | 17 | 1.0 | 146 |
+| | Repeaters | 18 | 680 | 16 | 1.0 | 174 |
+| | **None on full cores** | 4.1 | 227 | 18 | 1.0 | 132 |
+
+There are two causes.
+
+1. **At 6 writes a second, a crowd gave up its leases.** Its members ask for one from 16 reads of a version, where other clients ask from 4. That nearly doubled the messages.
+2. **The extra hop is paid in waits for a core.** A loop waited 0.3 to 0.7 ms for its core each time with the owner alone, and 1.6 to 2.7 ms with repeaters at 400 writes a second. Four loops then wake for what one read in batches, and each question and recall wakes two of them in turn. The servers also spend a fifth more CPU.
+
+### Wrong guesses
+
+- We suspected that repeaters turn to storage after 50 ms, or are barred as slow holders, and so feed the overload. With neither, it was no better, and storage's CPU hardly differed.
+- We suspected cold code. The servers' compilers took 0.2 of a core with the owner alone and 0.3 with repeaters, which is a fortieth of the machine.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| Leases from 4 reads | It ends most of the first cause, and none of the second. On idle cores it raised the query p99 again: 6.1 against 4.6 ms on real servers, and 14 against 11 on small ones, and doubled the median write. The median query fell from 0.2 ms to 0.07. The p99 decides, so 16 stays |
+| A key is crowded only while its owner's loop is busy | Not built. A quiet crowd has an idle owner, and must be at the repeaters before its first write. Repeaters make the owner idle, so the sign undoes itself. And an owner on full cores is behind too |
+| Not while the owner waits for a core | Not built in that form. A small server on a machine of its own lacks a core just when it needs repeaters most |
+| **Not while it waits for a core, and all servers have one host** | Chosen. Only then does the work have nowhere to go. A cluster on several machines never reads the figure |
+
+The sign is the mean wait each time that the loop needs a core, and not the share of its time, which depends on its load. Over 3 s it was 6 to 89 µs on servers with their own cores, small ones too, and 116 to 2,200 on full cores with no repeaters.
+So the cores count as full from 250 µs, until the mean is under 100. The runs above had 80 there.
+
+With that rule the median was at or below the owner's alone in six of six pairs. The p99 was above it in four and below in two, by up to 2.5 times, so these runs do not show that it is equal. Two runs of the owner alone differed fourfold.
+
+**What it does not mend.** Servers that share cores under different addresses, such as containers, still use repeaters. So does a fleet whose machines are all full. There, at a few writes a second, clients send up to twice the messages that they would to an owner that could take them.
+
+## The onset
+
+Another change shifted the simulation's schedule, and the first second of a crowd in `FanOutTest` then had a p99 of 172 ms, where 150 is allowed. It has 300 clients, 8 servers of 8,800 messages a second, and a write every 3 ms.
+
+We counted the messages in steps of 15 ms. The owner's queue stood at 30 ms for 150 ms. A read that met a write passed through that queue four times or more, and cost a receipt as well.
+Nearly every client then asked the one backup too, which fell 20 ms behind, and is also a repeater.
+
+| The first second's query p99, ms | Seed 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Before | 172 | 116 | 136 | 123 | 121 |
+| **A. The owner sends a read away if it is no hit** | 141 | 100 | 141 | 115 | 105 |
+| **B. Links are counted in 512 bits,** so 48 suffice where 64 bits needed about 90 | 153 | 112 | 137 | 126 | 112 |
+| **A and B** | 117 | 96 | 99 | 103 | 84 |
+| A and B, with links counted from a third of the rate | 107 | 87 | 89 | 84 | 90 |
+| A, and a crowd from about 30 links | 116 | 85 | 87 | 88 | 74 |
+| A, and repeaters that wait 15 ms for the owner | 141 | 99 | 121 | 109 | 91 |
+| A, and a backup that answers a sought key beyond its budget | 162 | 129 | 144 | 148 | 126 |
+| A, and no second read of a key that the client knows to be crowded | 141 | 100 | 146 | 115 | 105 |
+| A, and no second reads at all | 100 | 74 | 108 | 98 | 92 |
+
+The two lower thresholds would send more keys through repeaters that do not need them. With 15 ms of patience, the later p99 doubled in the two seeds with slow storage.
+We had expected that patience to be the cause, and then the backup's refusals. The bound of the last row says that second reads are a quarter of what is left, but a client cannot know of the crowd when it sends them.
+
+A read is sent away only once. Otherwise a large value, which no repeater keeps, could pass between the two for ever. A and B have not been timed on real processes.
+
+## Under a gateway's board
+
+A gateway [publishes its leases](copies-in-python-and-node.md) to Python and Node, and such a lease may be a repeater's sublease. No rule had to change: each holder acknowledges only after the next, and each term ends within the one before.
+`BoardUnderARepeaterTest` follows one copy through nine kinds of trouble, and catches a repeater that acknowledges too soon. It is simulated, and the pair has not run on real processes.
+
+By our reading of the code, the owner hears nothing of the reads that Python and Node answer themselves, since a gateway is not told their keys. A quiet crowd of those alone may so go back to the owner, whose first write then recalls every gateway.
