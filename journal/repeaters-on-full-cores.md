@@ -84,3 +84,18 @@ A gateway [publishes its leases](copies-in-python-and-node.md) to Python and Nod
 `BoardUnderARepeaterTest` follows one copy through nine kinds of trouble, and catches a repeater that acknowledges too soon. It is simulated, and the pair has not run on real processes.
 
 By our reading of the code, the owner hears nothing of the reads that Python and Node answer themselves, since a gateway is not told their keys. A quiet crowd of those alone may so go back to the owner, whose first write then recalls every gateway.
+
+## What repeaters leave to do for warranties, rests and spacing
+
+We tried them again in the simulation, with the switches of commit 64626046.
+
+| | With | Without |
+|---|---|---|
+| Warranties: query p99 in the first and the next second after a stall of 50 ms, ms | 109, 5; 50, 23; 101, 17 | 547, 851; 619, 873; 628, 965 |
+| Rests: the same | As above | 379, 501; 52, 23; 61, 16 |
+| Rests: query p99 of a crowd whose key is written every 3 ms, after its onset | 23; 11; 27; 22; 14 | 12; 14; 25; 30; 16 |
+| Rests: its write p99 | 49; 29; 67; 63; 40 | 19; 21; 39; 50; 28 |
+
+- **Warranties stay.** Their case is many rewritten keys in one query, of which none is crowded. Without them the queue never ends.
+- **Rests stay, narrowly.** For a crowd they gain readers little, and cost writers half as much again. But one stall of three lasted without them.
+- **Spacing** acts only where one client sends a server thousands of reads a second, which is no crowd, so repeaters do not replace it. The simulation has no CPU time, and cannot try it.
