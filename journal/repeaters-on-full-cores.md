@@ -53,6 +53,18 @@ With that rule the median was at or below the owner's alone in six of six pairs.
 
 **What it does not mend.** Servers that share cores under different addresses, such as containers, still use repeaters. So does a fleet whose machines are all full. There, at a few writes a second, clients send up to twice the messages that they would to an owner that could take them.
 
+## Two servers, and queries of many keys
+
+One pair of runs each, with two servers and 8 cores, at 4,000 queries a second:
+
+| | Query p99 without repeaters, ms | With | Write p50 without, ms | With |
+|---|---|---|---|---|
+| `flash` | 24 | 28 | 12 | 15 |
+| `revoke` | 6.7 | 36 | 11 | 31 |
+
+One pair proves little, but `revoke` may lose. Nearly all its queries ask the owner anyway, so a repeater there saves no message, and its frames have no warranty.
+Commit 64626046 has a crowded key ride to its owner in that case. It has not been timed, and is left out.
+
 ## The onset
 
 Another change shifted the simulation's schedule, and the first second of a crowd in `FanOutTest` then had a p99 of 172 ms, where 150 is allowed. It has 300 clients, 8 servers of 8,800 messages a second, and a write every 3 ms.
@@ -97,5 +109,5 @@ We tried them again in the simulation, with the switches of commit 64626046.
 | Rests: its write p99 | 49; 29; 67; 63; 40 | 19; 21; 39; 50; 28 |
 
 - **Warranties stay.** Their case is many rewritten keys in one query, of which none is crowded. Without them the queue never ends.
-- **Rests stay, narrowly.** For a crowd they gain readers little, and cost writers half as much again. But one stall of three lasted without them.
+- **Rests stay, narrowly.** For a crowd they gain readers little, and raise the write p99 by a quarter or more. But one stall of three lasted without them.
 - **Spacing** acts only where one client sends a server thousands of reads a second, which is no crowd, so repeaters do not replace it. The simulation has no CPU time, and cannot try it.
