@@ -129,7 +129,7 @@ A later soak had nine kinds of reader, with both packages installed outside the 
 | uvicorn | 5,738 | 0 | 96% |
 | Node's cluster module | 84,637 | 0 | 53% |
 
-The last column also shows that each kind does use its copies. The Python of that run still had the `pread` through `ctypes`.
+The last column also shows that each kind does use its copies. The Python of that run still had the `pread` through `ctypes`. Without it, another seed had 2.3 million reads in 70 s, and none was stale or torn.
 
 For a pod we used namespaces, since we have no kubelet: a gateway with TLS and a reader, each with its own user, processes, mounts and clock, on one `/dev/shm`. 5,000 reads after a write took 1 to 11 commands, and the reader could not write, `chmod` or delete the file.
 With a `/dev/shm` of its own, every read was a command. No machine was really suspended: that case rests on the model and on scripted clocks.
