@@ -136,8 +136,10 @@ test("real copies answer until a write recalls them, and no caller can change th
     });
   for (const value of ["1", "2"]) {
     await client.put("{copies}/a", value, { ifVersion: (await client.get("{copies}/a")).version });
-    for (let tries = 0, local = 0; local < 2; tries++) {
-      ok(tries < 10_000);
+    // A gateway that acknowledges a recall late gets no lease for up to 10 s.
+    const end = performance.now() + 60_000;
+    for (let local = 0; local < 2; ) {
+      ok(performance.now() < end);
       const before = send.mock.callCount();
       deepEqual(await read(), [value, ["{copies}/a"], ["a"]]);
       local += Number(send.mock.callCount() === before);

@@ -3,6 +3,7 @@
 import os
 import shutil
 import struct
+import time
 from collections.abc import Callable
 from itertools import count
 from pathlib import Path
@@ -120,7 +121,10 @@ def test_real_copies_answer_until_a_write_recalls_them(
         return len(relay.sent) == before
 
     for value in b"1", None, b"2":
-        assert any(stays_at_home() for _ in range(10_000))
+        # A gateway that acknowledges a recall late gets no lease for up to 10 s.
+        end = time.monotonic() + 60
+        while not stays_at_home():
+            assert time.monotonic() < end
         version = client.get(tag + "/a").version
         if value:
             client.put(tag + "/a", value, if_version=version)
