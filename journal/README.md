@@ -306,7 +306,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [What the transport assumes of Netty](checking-netty.md) | Shipped |
 | [Packages for the client's parts](client-packages.md) | Shipped |
 | [What became of the bugs of 0.4.1](what-became-of-the-bugs-of-0.4.1.md) | Record |
-| [Built for 0.5.0, and not merged](built-and-not-merged.md) | Not shipped |
+| [Six changes on one machine](six-changes-on-one-machine.md) | Record |
 | [What ships, and what only tests](what-ships-and-what-only-tests.md) | Shipped |
 | [The cache's rooms, and one meaning for each word](rooms-and-words.md) | Shipped |
 
