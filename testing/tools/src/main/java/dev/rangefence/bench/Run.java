@@ -289,7 +289,7 @@ final class Run {
                 .formatted(
                     number(step.queriesPerSecond()),
                     result.sustained() ? "sustained" : "not sustained",
-                    number(tally.queries.millisAt(99))),
+                    number(tally.queries.millisAt(99)) + " p50 " + number(tally.queries.millisAt(50))),
         tally.get(Count.STALE_READS),
         tally.errors(),
         tally.get(Count.CLIENT_CPU_NANOS) / 1e9 / result.seconds(),

@@ -58,6 +58,17 @@ final class Crew {
       task.run();
       return;
     }
+    if ((Knob.v & 2) != 0) {
+      claim();
+      try {
+        synchronized (lock) {
+          task.run();
+        }
+      } finally {
+        holder.set(null);
+      }
+      return;
+    }
     while (true) {
       for (int spins = 0; spins < SPINS && holder.get() != null; spins++) {
         Thread.onSpinWait();
@@ -70,6 +81,23 @@ final class Crew {
           } finally {
             holder.set(null);
           }
+        }
+      }
+    }
+  }
+
+  private void claim() {
+    Thread waiter = Thread.currentThread();
+    while (true) {
+      for (int spins = 0; spins < 2 * SPINS; spins++) {
+        if (holder.get() == null && holder.compareAndSet(null, waiter)) {
+          return;
+        }
+        Thread.onSpinWait();
+      }
+      synchronized (lock) {
+        if (holder.compareAndSet(null, waiter)) {
+          return;
         }
       }
     }

@@ -36,12 +36,26 @@ final class Spares {
     int awake = 0;
     for (int i = 0; i < all.size(); i++) {
       Spare spare = all.get(i);
-      if (!spare.awake && waiting >= JOBS_FOR_FIRST + i * JOBS_FOR_NEXT && !stopped) {
+      if (!spare.awake && waiting >= ((Knob.v & 16) != 0 ? 6 : JOBS_FOR_FIRST) + i * ((Knob.v & 8) != 0 ? 4 : JOBS_FOR_NEXT) && !stopped) {
         spare.wake();
       }
       awake += spare.awake ? 1 : 0;
     }
+    crowded = awake > 1 && (Knob.v & 4) != 0;
     return awake;
+  }
+
+  private volatile boolean crowded;
+
+  private boolean findsJobSoon() {
+    long fromNanos = System.nanoTime();
+    while (crowded && System.nanoTime() - fromNanos < 50_000) {
+      if (jobs.waiting() > 0) {
+        return true;
+      }
+      Thread.onSpinWait();
+    }
+    return false;
   }
 
   void stop() {
@@ -73,7 +87,7 @@ final class Spares {
     @Override
     public void run() {
       while (!stopped) {
-        if (!jobs.runOne()) {
+        if (!jobs.runOne() && !findsJobSoon()) {
           awake = false;
           Thread.interrupted(); // A callback may have set the flag, which would end every sleep.
           LockSupport.park(this);

@@ -228,7 +228,7 @@ final class Wire implements Socket.Listener {
     try {
       boolean lasts = receive();
       if (arrived.isReadable()) {
-        if (crew.hasSpares()) {
+        if (crew.hasSpares() && (Knob.v & 1) != 0) {
           owner.beforeBytes(arrived);
         }
         crew.runInside(deliver);
