@@ -12,4 +12,9 @@ public interface Clock {
   default long threadCpuNanos() {
     return 0;
   }
+
+  /** Those of the calling thread, or none where they are not kept. */
+  default CoreWaits threadCoreWaits() {
+    return CoreWaits.NONE;
+  }
 }

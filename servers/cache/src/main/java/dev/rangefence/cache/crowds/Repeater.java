@@ -36,6 +36,7 @@ public final class Repeater {
   private final Ownership ownership;
   private final ReadLeases leases;
   private final BiConsumer<Key, Reader> storage;
+  private final SharedCores cores;
   private final Map<Key, RepeatedKey> keys = new LinkedHashMap<>();
   private final Map<Address, OwnerLink> links = new LinkedHashMap<>();
 
@@ -62,7 +63,12 @@ public final class Repeater {
     this.ownership = ownership;
     this.leases = leases;
     this.storage = storage;
+    this.cores = new SharedCores(loop.clock(), ownership::map);
     this.freeBytes = Math.max(Request.Read.LARGE_BYTES, SERVER_BYTES / loops);
+  }
+
+  public SharedCores cores() {
+    return cores;
   }
 
   public @Nullable RepeatedKey find(Key key) {

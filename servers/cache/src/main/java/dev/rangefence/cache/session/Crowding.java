@@ -38,7 +38,15 @@ final class Crowding {
 
   /** Whether a client that does not know the key to be crowded should ask a repeater instead. */
   boolean sendsAway(int hash, long nowNanos) {
-    return crowds.isCrowded(hash, nowNanos) && mayBeSentAway();
+    return isCrowded(hash, nowNanos) && mayBeSentAway();
+  }
+
+  private boolean isCrowded(int hash, long nowNanos) {
+    return hasSpareCores(nowNanos) && crowds.isCrowded(hash, nowNanos);
+  }
+
+  private boolean hasSpareCores(long nowNanos) {
+    return !repeater.cores().areFull(nowNanos);
   }
 
   private boolean mayBeSentAway() {
@@ -50,7 +58,10 @@ final class Crowding {
 
   /** Takes a read of a key that the client does not take for crowded. */
   void onPlainRead(AskTable keys, int row, boolean counts, long nowNanos) {
-    if (counts && crowds.countRead(keys.hash(row), nowNanos) && mayBeSentAway()) {
+    if (counts
+        && hasSpareCores(nowNanos)
+        && crowds.countRead(keys.hash(row), nowNanos)
+        && mayBeSentAway()) {
       crowds.countSought(keys.position(row), keys.hash(row), holder, nowNanos);
     }
     if (sendsAway(keys.hash(row), nowNanos)) {
@@ -67,7 +78,7 @@ final class Crowding {
     int hash = keys.hash(row);
     if (shared.ownership().tenureAt(keys.position(row)) != null) {
       crowds.countRepeated(keys.position(row), hash, 1, nowNanos);
-      disperseIf(!crowds.isCrowded(hash, nowNanos), hash);
+      disperseIf(!isCrowded(hash, nowNanos), hash);
       return null;
     }
     RepeatedKey repeated = repeater.admit(keys.copyKey(row));
@@ -93,7 +104,10 @@ final class Crowding {
   /** Takes a sample of the reads that the client's copy answered. */
   void onCopyRead(Key key, int weight) {
     shared.samples().recordCopyRead(key, weight);
-    crowds.countLocal(key.position(), key.hashCode(), weight, shared.clock().nanos());
+    long nowNanos = shared.clock().nanos();
+    if (hasSpareCores(nowNanos)) {
+      crowds.countLocal(key.position(), key.hashCode(), weight, nowNanos);
+    }
   }
 
   /** The link is a repeater's, and that has answered so many reads since its last report. */
@@ -104,7 +118,7 @@ final class Crowding {
       shared.samples().recordCopyRead(key, reads);
       crowds.countRepeated(key.position(), key.hashCode(), reads, nowNanos);
     }
-    tell(key.hashCode(), crowds.isCrowded(key.hashCode(), nowNanos));
+    tell(key.hashCode(), isCrowded(key.hashCode(), nowNanos));
   }
 
   private void tell(int hash, boolean crowded) {
