@@ -297,8 +297,10 @@ public final class CopyTable {
 
   /** The same for a crowded key, whose writes wait for the slowest recall of many (R11). */
   public boolean wantsLeaseInACrowd(Key key, int slot) {
-    return repays(key, slot, READS_TO_REPAY_A_RECALL_ALONE);
+    return R4 ? wantsLease(key, slot) : repays(key, slot, READS_TO_REPAY_A_RECALL_ALONE);
   }
+
+  static final boolean R4 = System.getenv("TRIAL_R4") != null;
 
   private boolean repays(Key key, int slot, float readsNeeded) {
     if (!leases || slot == CopySlots.NONE) {
