@@ -18,7 +18,7 @@ def threads(mark):
             if "cache" not in read(p + "/cmdline").split("\0") or os.sched_getaffinity(int(p[6:])) - mark: continue
             for t in os.listdir(tasks):
                 s = read(tasks + t + "/schedstat").split()
-                if s: found[t] = (read(tasks + t + "/comm"), int(s[0]), int(s[1]))
+                if s: found[t] = (read(tasks + t + "/comm"), int(s[0]), int(s[1]), int(s[2]))
         except OSError: pass
     return found
 def run(spec, cores, seed, out):
@@ -33,7 +33,7 @@ def run(spec, cores, seed, out):
     while True:
         try: text, err = p.communicate(timeout=3); break
         except subprocess.TimeoutExpired:
-            if kind == "full": samples.append((time.time(), threads(set(cores))))
+            if kind == "full" or "G" in switches.split("+"): samples.append((time.time(), threads(set(cores))))
             if time.time() - began > int(os.getenv("LIMIT", 110)): p.terminate()
     try: systems = json.loads(text)["systems"]
     except ValueError: out[spec] = "failed " + err[-120:].replace("\n", " "); return
@@ -46,12 +46,15 @@ def run(spec, cores, seed, out):
     if len(live) > 6:
         (t0, a), (t1, b) = live[-6], live[-2]
         cpu, wait = collections.Counter(), 0
-        for t, (name, c, w) in b.items():
+        for t, (name, c, w, _) in b.items():
             if t in a:
                 group = "L" if name.startswith("cache-") and name[6].isdigit() else "J" if "Compiler" in name else "O"
                 cpu[group] += (c - a[t][1]) / 1e9 / (t1 - t0)
                 wait += (w - a[t][2]) / 1e9 / (t1 - t0) if group == "L" else 0
         line += " L%.2f W%.2f J%.2f O%.2f" % (cpu["L"], wait, cpu["J"], cpu["O"])
+        means = sorted((y[t][2] - x[t][2]) / 1e3 / max(1, y[t][3] - x[t][3]) for (_, x), (_, y) in zip(live[-6:-2], live[-5:-1])
+            for t in y if t in x and y[t][0].startswith("cache-") and y[t][0][6].isdigit())
+        if means: line += " wait %d/%d/%d" % (means[0], means[len(means) // 2], means[-1])
     out[spec] = line + " %ds" % (time.time() - began)
 seed = random.randrange(1 << 30)
 for wave in " ".join(sys.argv[1:]).split("/"):

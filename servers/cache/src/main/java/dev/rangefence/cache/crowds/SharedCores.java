@@ -23,6 +23,7 @@ public final class SharedCores {
   private static final long FULL_WAIT_NANOS = 250_000;
   private static final long FREE_WAIT_NANOS = 80_000;
 
+  static final boolean GATE = System.getenv("TRIAL_G") != null;
   private final Clock clock;
   private final Supplier<RangeMap> map;
   private CoreWaits counted = CoreWaits.NONE;
@@ -38,7 +39,7 @@ public final class SharedCores {
   public boolean areFull(long nowNanos) {
     if (nowNanos - reviewedNanos >= PERIOD_NANOS) {
       reviewedNanos = nowNanos;
-      full = isOneMachine() && waitsAreLong();
+      full = GATE && isOneMachine() && waitsAreLong();
     }
     return full;
   }
