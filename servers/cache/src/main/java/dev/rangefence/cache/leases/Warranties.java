@@ -35,6 +35,7 @@ public final class Warranties {
 
   private final AtomicLongArray slots = new AtomicLongArray(SLOTS);
   private final AtomicLong latestTick = new AtomicLong();
+  static final boolean NO = System.getenv("TRIAL_NO_WARRANTY") != null;
   private final Loop loop;
   private final long originNanos;
 
@@ -54,7 +55,7 @@ public final class Warranties {
   public boolean countDemand(long nowNanos) {
     long demandNanos = Math.max(0, demandUntilNanos - nowNanos) + NANOS_PER_REQUEST;
     demandUntilNanos = nowNanos + Math.min(demandNanos, MAX_DEMAND_NANOS);
-    return demandNanos > ENOUGH_DEMAND_NANOS;
+    return !NO && demandNanos > ENOUGH_DEMAND_NANOS;
   }
 
   /**

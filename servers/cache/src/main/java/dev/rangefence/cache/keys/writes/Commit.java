@@ -262,7 +262,12 @@ public final class Commit {
    * waits. Only writes that have queued and can commit as one are delayed, so their rate does not
    * fall, and slow storage gets fewer commits.
    */
+  static final boolean NO_REST = System.getenv("TRIAL_NO_REST") != null;
+
   private long restNanos() {
+    if (NO_REST) {
+      return 0;
+    }
     long waitNanos = 0;
     for (Mark mark : marks) {
       waitNanos = Math.max(waitNanos, mark.longestWaitNanos());
