@@ -57,6 +57,7 @@ def run(spec, cores, seed, out):
         if means: line += " wait %d/%d/%d" % (means[0], means[len(means) // 2], means[-1])
     out[spec] = line + " %ds" % (time.time() - began)
 seed = random.randrange(1 << 30)
+if os.path.exists(ROOT + "/waves"): sys.argv[1:] = read(ROOT + "/waves").split()
 for wave in " ".join(sys.argv[1:]).split("/"):
     specs, free, out, jobs = wave.split(), sorted(os.sched_getaffinity(0)), {}, []
     for spec in random.sample(specs, len(specs)):
