@@ -18,9 +18,9 @@ None of these was built.
 | Where to cut JSON | Scan for the ends of strings and objects first | That is a second parser, on one thread. A guess costs nothing, since a wrong cut cannot parse, and the file is then read as before |
 | How to sort | Append each entry to one of 256 files, and sort each in memory | A large tag or a large import does not fit. Runs bound the memory whatever the keys are |
 | | RocksDB as the sorter | It would load a native library into the command, and write each entry several times |
-| How to name the source | A sum of hashes, in parallel | A load that release 0.4 began could not go on. One thread still hashes all entries in order |
+| How to name the source | A sum of hashes, in parallel | A load that release 0.4 began could not go on. All entries are still hashed in order, though no longer by the thread that reads the file |
 
 ## The independent test
 
 It imported files with byte order marks and CRLF on a heap of 128 MiB, in UTF-16, with no place to cut in 64 MiB, and pretty-printed in two gzip members. A bad line and a cut gzip were named.
-It found two small faults, which are open. A `--scratch` folder that does not exist is reported by a file's name. The progress counts both passes over a file that is read twice.
+It found two small faults, which are fixed. A `--scratch` folder that did not exist was reported by a file's name. The progress counted both passes over a file that was read twice.
