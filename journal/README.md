@@ -230,6 +230,10 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Sharing an import, a backup or a restore](sharing-bulk-jobs.md) | Not shipped |
 | [A load in pieces](a-load-in-pieces.md) | Shipped |
 | [An export is of one instant](an-export-of-one-instant.md) | Shipped |
+| [Backups and exports in parallel](backups-and-exports-in-parallel.md) | Shipped |
+| [Sorting an import](sorting-an-import.md) | Shipped |
+| [Loads straight into storage](loads-straight-into-storage.md) | Shipped |
+| [Where a load's time goes](where-a-loads-time-goes.md) | Shipped |
 
 ## PostgreSQL
 
@@ -362,6 +366,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Ten times the data, and what levels off](ten-times-the-data.md) | Record |
 | [Power loss, partitions and replacements on separate machines](faults-on-separate-machines.md) | Partly shipped |
 | [Three questions for many machines](three-questions-for-many-machines.md) | Record |
+| [Three hundred million keys](three-hundred-million-keys.md) | Record |
 
 ## Only in the history
 

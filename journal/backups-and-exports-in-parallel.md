@@ -24,7 +24,7 @@ An export made 80,000 keys a second at best, and a backup 36 MB/s from each grou
 | Option | Verdict |
 |---|---|
 | Slices of positions, each sized by the last | Built first. All keys of a tag have one position, so one thread read a large tag alone. 6 million keys took 23 s, where a backup took 9.7 |
-| **Slices of listed keys, sized by the latest values** | Kept. It has no such case, and needs no estimate of density. The one thread that lists is now the limit for small values |
+| **Slices of listed keys, sized by the latest values** | Kept. It has no such case, and needs no estimate of density. One thread listed at first, and [now several do](where-a-loads-time-goes.md#the-command) |
 | Parts in any order | It needs no bound on what waits, but two exports of one state would differ |
 
 Reading ahead changed one test. `ExportIT` holds an export at its first line and then takes its view away, but 10 MB were now read before that. The test gives that export a smaller heap, and so fewer threads.

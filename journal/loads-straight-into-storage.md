@@ -28,7 +28,7 @@ The second option is that fence with nothing else new. It does **not** reach the
 | A paused loader wakes after a key was deleted and its tombstone forgotten | The load is ended on every tablet before the opening, also by `--abandon` | `LoadStoriesTest`, `DirectLoadIT`, the model |
 | One run falls back on the owners, one of which caches an absence, while another still loads directly | The fallback ends the load first | The model |
 | A run of release 0.4 opens the cluster, and ends nothing | A direct run names its source differently, so the two refuse each other. A load that 0.4 began goes on in the old way | `ClosedClusterIT` |
-| A recovery gives up a tablet, which starts anew with no floor, and a paused loader wakes. An independent test found this by reading. We had relied on the new cluster id, but the links of a command follow a local cluster's disks | Each request names the id that its run began with | `LoadStoriesTest` |
+| A recovery gives up a tablet, which starts anew with no floor, and a paused loader wakes. An independent test found this by reading. We had relied on the new cluster id, but the links of a command follow a local cluster's disks | Each request names the id that its run began with | `LoadStoriesTest`, `DirectLoadIT` |
 | Every restore gives a key the same version, so a condition from before a restore holds after it | The version is random, from 2^61 values | |
 
 The end had to follow a tablet through splits and moves. A flag for each group fails when a tablet moves into a new group, and a flag for each tablet changes three stored formats.
@@ -72,7 +72,7 @@ An entry that *is* the file needs none of this, which is why we would try that f
 | 6 million of 100 B | Import | Not run | 23.2 | 0.9 |
 | | Restore | Not run | 18.5 | |
 
-About 8 s do not depend on the size. We suspected that each of 256 parts waits for five commits in a row, and went from 9 parts at a time to 48.
+About 8 s do not depend on the size. We suspected that each of 256 parts waits for five commits in a row, and went from 9 parts at a time to 48. [That was the smaller part](where-a-loads-time-goes.md).
 
 ## The independent test
 

@@ -18,7 +18,7 @@ None of these was built.
 | Where to cut JSON | Scan for the ends of strings and objects first | That is a second parser, on one thread. A guess costs nothing, since a wrong cut cannot parse, and the file is then read as before |
 | How to sort | Append each entry to one of 256 files, and sort each in memory | A large tag or a large import does not fit. Runs bound the memory whatever the keys are |
 | | RocksDB as the sorter | It would load a native library into the command, and write each entry several times |
-| How to name the source | A sum of hashes, in parallel | A load that release 0.4 began could not go on. One thread still hashes all entries in order |
+| How to name the source | A sum of hashes, in parallel | A load that release 0.4 began could not go on. All entries are still hashed in order, though no longer by the thread that reads the file |
 
 ## The independent test
 
