@@ -74,7 +74,7 @@ One run each, on the same 12 machines, with 50 million keys and 36 GB:
 | | Export | 6.2; 6.7; 7.0 | **3.6; 4.0; 3.6** | 1.3 |
 
 Only exports gained, and every aim is still missed. At these sizes the fixed cost alone is over a load's aim.
-**Restores of small keys were slower in all three pairs.** The machine waited two to four times as long for its host in those runs, so we cannot say why. The read-back may suffer from the files that `LoadingMode` leaves. Time that change by itself first.
+**Restores of small keys were slower in all three pairs.** The machine waited two to four times as long for its host in those runs, so we cannot say why. The read-back may suffer from the files that `LoadingMode` leaves. So **`LoadingMode` is not in the tree,** but in a6537791. It gained no time anywhere, and no independent test had tried it. Time it by itself before you bring it back.
 
 ## Files built directly
 

@@ -59,9 +59,6 @@ public interface Engine extends AutoCloseable {
   /** Says how many bytes of keys and values are alive, which shows how much room could be won. */
   void noteLiveBytes(long bytes);
 
-  /** Says that a load is under way, during which writing counts for more than reading. */
-  void noteLoad();
-
   /** {@link #restore} and {@link #close} wait until every view is closed. */
   View view();
 

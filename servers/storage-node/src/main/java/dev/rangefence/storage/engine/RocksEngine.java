@@ -45,7 +45,6 @@ final class RocksEngine implements Engine {
   private final Future<?> reclaiming;
   private RocksDB db;
   private Reclaimer reclaimer;
-  private LoadingMode loading;
   private volatile boolean closing;
 
   RocksEngine(Path folder, EngineContext context) throws IOException {
@@ -55,7 +54,6 @@ final class RocksEngine implements Engine {
     Folders.delete(scratch);
     db = openDatabase();
     reclaimer = new Reclaimer(db, context.disk());
-    loading = new LoadingMode(db);
     reclaiming = context.janitor().scheduleWithFixedDelay(this::reclaim, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -98,11 +96,6 @@ final class RocksEngine implements Engine {
   }
 
   @Override
-  public void noteLoad() {
-    loading.noteLoad();
-  }
-
-  @Override
   public View view() {
     return new RocksView();
   }
@@ -136,7 +129,6 @@ final class RocksEngine implements Engine {
       replaceFiles(checkpoint);
       db = openDatabase();
       reclaimer = new Reclaimer(db, context.disk());
-      loading = new LoadingMode(db);
     } finally {
       inUse.unlockWrite(stamp);
     }
@@ -196,7 +188,6 @@ final class RocksEngine implements Engine {
     long stamp = inUse.readLock();
     try {
       if (db.isOwningHandle()) {
-        loading.run();
         reclaimer.run();
       }
     } catch (RocksDBException e) {

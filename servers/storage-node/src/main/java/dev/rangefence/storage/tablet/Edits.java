@@ -135,7 +135,6 @@ final class Edits {
    */
   long putFresh(List<Change> keys, Version version) {
     passHeads();
-    engine.noteLoad();
     long bytes = 0;
     for (Change change : keys) {
       Head head = new Head(version, Compression.header(requireNonNull(change.value())));

@@ -54,11 +54,6 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public void noteLoad() {
-    // It has no files to arrange.
-  }
-
-  @Override
   public void noteLiveBytes(long bytes) {}
 
   @Override
