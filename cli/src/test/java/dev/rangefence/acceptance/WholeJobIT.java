@@ -201,10 +201,7 @@ class WholeJobIT {
     try (RangefenceClient client = SCRATCH.newClient()) {
       client.put(Key.of("large"), Bytes.wrap(noise));
     }
-    Cli cramped =
-        Cli.on(SCRATCH)
-            .with("RANGEFENCE_JAVA_OPTS", "-XX:-UseZGC -XX:+UseSerialGC") // ZGC's heap is a file.
-            .under("sh", "-c", "ulimit -f 4096 && exec \"$@\"", "sh");
+    Cli cramped = Cli.on(SCRATCH).under("sh", "-c", "ulimit -f 4096 && exec \"$@\"", "sh");
 
     for (String command : List.of("export", "backup")) {
       Path place = folder.resolve(command);
