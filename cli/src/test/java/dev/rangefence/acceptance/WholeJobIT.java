@@ -141,6 +141,14 @@ class WholeJobIT {
   }
 
   @Test
+  void aScratchFolderThatIsMissingIsNamed() throws IOException {
+    Path file = Files.writeString(folder.resolve("keys"), line("key", "v"));
+    Path missing = folder.resolve("missing");
+
+    real.run("import", file, "--scratch", missing).fails(2, missing + " is not a folder");
+  }
+
+  @Test
   void aKeysLastLineWinsWhereOnlyAbsentKeysAreWritten() throws IOException {
     real.ok("put", "kept", "mine");
     for (String key : List.of("filed", "piped")) {

@@ -61,7 +61,8 @@ final class FileSorter {
   /**
    * @param hashed its entries, in a form that no other entries have
    */
-  private record Sorted(Run run, int entries, ByteBuffer hashed, List<ExportEnds.Marks> marks) {}
+  private record Sorted(
+      Run run, int entries, int valueBytes, ByteBuffer hashed, List<ExportEnds.Marks> marks) {}
 
   /**
    * @param kept what to keep in the place of a key's value
@@ -95,9 +96,11 @@ final class FileSorter {
    * line. So such a file is read a second time.
    */
   CheckedFile sort(ImportFile file, int number, boolean hashed, int threads) throws IOException {
-    try (Pass pass = new Pass(file, number, hashed, threads)) {
-      return pass.inStretches();
+    Pass first = new Pass(file, number, hashed, threads);
+    try (first) {
+      return first.inStretches();
     } catch (IllegalArgumentException | ZipException | CharConversionException _) {
+      progress.takeBack(first.entries, first.valueBytes);
       try (Pass pass = new Pass(file, number, hashed, threads)) {
         return pass.asAWhole();
       }
@@ -116,8 +119,7 @@ final class FileSorter {
       toSort.add(new Run.Entry(entry.key(), file, kept.apply(entry.key(), entry.value())));
     }
     Run run = Run.write(toSort, scratch);
-    progress.add(entries.size(), valueBytes);
-    return new Sorted(run, entries.size(), hashed.flip(), marks);
+    return new Sorted(run, entries.size(), valueBytes, hashed.flip(), marks);
   }
 
   /** One reading of one file. */
@@ -133,6 +135,7 @@ final class FileSorter {
     private final List<Run> runs = new ArrayList<>();
     private final boolean hashed;
     private long entries;
+    private long valueBytes;
 
     /** Stretches are noted in order, but not by the reading thread, since each fills a core. */
     private CompletableFuture<Void> lastNoted = CompletableFuture.completedFuture(null);
@@ -237,6 +240,8 @@ final class FileSorter {
     private void note(Sorted sorted) {
       runs.add(sorted.run());
       entries += sorted.entries();
+      valueBytes += sorted.valueBytes();
+      progress.add(sorted.entries(), sorted.valueBytes());
       ofEntries.update(sorted.hashed());
       sorted.marks().forEach(ends::note);
     }

@@ -166,6 +166,14 @@ public final class ImportCommand extends TargetedCommand {
     load(paths.stream().map(this::input).toList());
   }
 
+  private Path scratchFolder() {
+    if (!Files.isDirectory(scratchFolder)) {
+      throw new IllegalArgumentException(
+          scratchFolder + " is not a folder: give --scratch one. " + NOTHING_WRITTEN);
+    }
+    return scratchFolder;
+  }
+
   private RangefenceClient client() {
     if (client == null) {
       client = target.client(timeout, it -> it.compression(compression));
@@ -175,7 +183,7 @@ public final class ImportCommand extends TargetedCommand {
 
   /** For when a pipe's end must be seen before its start is written. */
   private void checkAndWriteCopyOf(ImportFile pipe) throws IOException {
-    Path scratch = Files.createTempFile(scratchFolder, "rangefence-import-", "");
+    Path scratch = Files.createTempFile(scratchFolder(), "rangefence-import-", "");
     try (FileChannel copy = FileChannel.open(scratch, READ, WRITE, DELETE_ON_CLOSE);
         InputStream in = pipe.opener().open()) {
       in.transferTo(Channels.newOutputStream(copy));
@@ -239,7 +247,7 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private void load(List<ImportFile> files) throws IOException {
-    try (Scratch sorted = new Scratch(scratchFolder)) {
+    try (Scratch sorted = new Scratch(scratchFolder())) {
       FileLoad load = new FileLoad(files, share, compression, sorted);
       requireNoOpenCluster();
       load.run(target, timeout);

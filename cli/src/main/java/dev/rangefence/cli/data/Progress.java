@@ -40,6 +40,12 @@ public final class Progress {
     skippedKeys += count;
   }
 
+  /** These will be counted again. */
+  synchronized void takeBack(long count, long valueBytes) {
+    keys -= count;
+    bytes -= valueBytes;
+  }
+
   public void add(int valueBytes) {
     add(1, valueBytes);
   }

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 /** Stretches are of a few lines here, so that every file is cut in many places. */
 class FileSorterTest {
@@ -85,6 +87,20 @@ class FileSorterTest {
       assertThat(cut.hash()).isEqualTo(input(form).hash());
       assertThat(keysOf(cut.runs())).hasSize(200).isEqualTo(keysOf(whole.runs()));
     }
+  }
+
+  @Test
+  @StdIo
+  void aFileThatIsReadAgainIsCountedOnce(StdErr err) throws IOException {
+    String text = LINE.repeat(50) + "{\"key\": \"k\", \"value\": [" + "\n{},".repeat(50) + "1]}";
+    Progress progress = new Progress("sorted", 0);
+
+    new FileSorter(scratch, (_, value) -> value, progress, 100)
+        .sort(input(text.getBytes(UTF_8)), 0, false, 3);
+    progress.finish();
+
+    assertThat(readings).isEqualTo(2);
+    assertThat(List.of(err.capturedLines()).getLast()).startsWith("sorted 51 keys");
   }
 
   @Test
