@@ -23,4 +23,4 @@ None of these was built.
 ## The independent test
 
 It imported files with byte order marks and CRLF on a heap of 128 MiB, in UTF-16, with no place to cut in 64 MiB, and pretty-printed in two gzip members. A bad line and a cut gzip were named.
-It found two small faults, which are open. A `--scratch` folder that does not exist is reported by a file's name. The progress counts both passes over a file that is read twice.
+It found two small faults, which are fixed. A `--scratch` folder that did not exist was reported by a file's name. The progress counted both passes over a file that was read twice.

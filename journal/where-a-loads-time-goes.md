@@ -22,7 +22,7 @@ It could run beside the check of the input, but bad input must leave the nodes e
 
 | Change | Cause | Gain by itself |
 |---|---|---|
-| Bulk jobs run under the parallel collector. **That is not in the tree,** but in 70823abc | Under ZGC an export spent a third of its CPU in the kernel, we think on fresh pages. Nor could it use the commands' archive of classes | Exporting 800 MB, without the start: 2.0 and 1.9 s before, 0.9 and 1.4 after. Kernel time fell from 4 s to 1.3 |
+| Bulk jobs run under the parallel collector | Under ZGC an export spent a third of its CPU in the kernel, we think on fresh pages. Nor could it use the commands' archive of classes | Exporting 800 MB, without the start: 2.0 and 1.9 s before, 0.9 and 1.4 after. Kernel time fell from 4 s to 1.3 |
 | Up to five threads list an export's keys | A page names the next one's start, so each 1,024 keys cost a round trip | Two million keys: 4.7 s before, and 4.7 and 3.3 after. That is inside the noise |
 | An import hashes on another thread than it reads | Both go through all bytes in order | Not timed apart |
 | A loader has room at each group | With one bound, a stalled group soon held every open batch, and the others stood idle (`LoadRoomTest`) | Not timed apart |
