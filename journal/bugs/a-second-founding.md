@@ -15,6 +15,6 @@ Only the leader that took the word finishes a founding. Any other waits for the 
 ## Two tests that were wrong
 
 The old test put the controllers' log back to each entry, beside empty storage that answers. With the fix it failed at the third entry, which ends the founding. From there on, that storage is one that went back with the controllers, which no node can see. Storage that was really emptied has no group that answers, or on PostgreSQL another id.
-We first only read that, and kept the fix out. `DiskDisastersTest` now shows it with real placement, at a moment that the seed draws from the whole founding. `SecondFoundingTest` keeps the entries before the third.
+We first only read that, and kept the fix out. `DiskDisastersTest` now shows it with real placement, at a moment that the seed draws from the whole founding. `SecondFoundingTest` keeps the entries before the third, and shows the third as a case of the assumption about machines that all go back.
 
 That story then failed in 9 of 30 seeds. The stand-in for Raft never loses a log, so wiped nodes got their groups back from nowhere. With the logs gone too, 200 seeds hold, and the planted bug that lets the word outlive its leader is caught. `founding.pml` has the same bug.

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.store.MemoryStorage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * The controllers' disks go back into the founding, beside empty storage that answers, as a new
- * database does (I8). {@code DiskDisastersTest} has every moment, on storage nodes.
+ * database does (I8). {@code DiskDisastersTest} draws any moment, on storage nodes.
  */
 class SecondFoundingTest extends Story {
   /** The log's length before the entry that ends the founding. */
@@ -22,6 +24,16 @@ class SecondFoundingTest extends Story {
 
       assertThat(cluster.takesWrites(POSITION)).as("serves, with %d entries", entries).isFalse();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "assumption 5: storage that went back with the controllers leaves no witness",
+      withExceptions = AssertionFailedError.class)
+  void aClusterThatWentBackWholeToTheEndOfItsFoundingDoesNotServe() {
+    goBackTo(UNFINISHED + 1);
+
+    assertThat(cluster.takesWrites(POSITION)).isFalse();
   }
 
   @Test

@@ -140,6 +140,20 @@ class ClusterTrackerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only clocks could tell such a cluster from one that was just created",
+      withExceptions = AssertionFailedError.class)
+  void aCacheServerDoesNotFollowAClusterThatWasCreatedInPlaceAndGivenUp() {
+    ClusterId givenUp = found();
+    NODES.forEach(node -> start(node, ours));
+    track(NODES);
+
+    replaceWith(() -> givenUp);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+  }
+
+  @Test
   void aClientDoesNotFollowACopyForADrillWhoseClocksAreAnHourAhead() {
     trackAsAClient();
     skew = Duration.ofHours(1);
