@@ -1,5 +1,5 @@
 /*
- * One read of two keys while they are written: rules S1 to S4, S8 and B1 of docs/internals/protocol.md.
+ * One read of two keys while they are written: rules S1 to S4, S8, R9 and B1 of docs/internals/protocol.md.
  * That an entry is storage's latest is the result of ownership.pml, and that a leased copy is, of
  * read-leases.pml. Both are taken for granted here.
  *
@@ -15,6 +15,7 @@
  *   HINTS      an entry may become a hint, and be confirmed later, as in a move
  *   OVERLAPS   a key is read while it is marked
  *   LEASES     the client may hold a leased copy of the first key
+ *   REPEATERS  a repeater may answer for the first key from a leased copy; not with LEASES
  *   WARRANTIES a hit of the first key may come with a warranty, and its range may be released
  *
  * Each BUG_ name breaks one rule, and `check` requires that the assertion then fails.
@@ -236,6 +237,30 @@ end:
 #endif
   od
 }
+
+#ifdef REPEATERS
+#ifdef BUG_LEASED_ABSENCE_KEEPS_AGE
+#define leasedSince since
+#else
+#define leasedSince (found == 0 -> now : since)                   /* R9 */
+#endif
+
+/* The owner looks the key up, and later grants the lease if the version is the same. */
+active proctype Repeater() {
+  byte found, since;
+end:
+  do
+  :: d_step { !leased[0] && !marked[0] -> found = stored[0]; since = lastEnded[0] };
+     d_step {
+       if
+       :: !marked[0] && stored[0] == found -> now++; leased[0] = true; copySince[0] = leasedSince
+       :: else
+       fi;
+       found = 0; since = 0 }
+  :: d_step { call[0] == Sent && leased[0] -> reply(0, stored[0], copySince[0]) }
+  od
+}
+#endif
 
 #ifdef WARRANTIES
 #ifdef BUG_WARRANTY_BESIDE_A_WRITE

@@ -52,6 +52,13 @@ final class RepeaterBugsTest {
   }
 
   @Test
+  void withTheOwnersAgeALeasedAbsenceReachesBackBeforeItsGrant() {
+    assertCaught(
+        new Mutant("cache.crowds.RepeatedKey", "mayReturn", Mutant::returnFalse),
+        "aLeasedAbsenceIsNoOlderThanItsLease");
+  }
+
+  @Test
   void withAQuestionSharedAfterItLeftAReadIsStale() {
     assertCaught(
         new Mutant("cache.crowds.RepeatedKey", "servesLateReaders", Mutant::returnTrue),

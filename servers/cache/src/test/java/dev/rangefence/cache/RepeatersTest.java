@@ -237,6 +237,27 @@ final class RepeatersTest extends Story {
     assertThat(seen).allMatch(it -> Absence.lasts(it, deleted) && !Absence.lasts(it, deletedAgain));
   }
 
+  /** The owner's age ends at its lookup, and the key may have come and gone before its grant. */
+  @Test
+  void aLeasedAbsenceIsNoOlderThanItsLease() {
+    committed(client.put("k", null));
+    world.runFor(ofSeconds(10));
+    assertThat(await(client.answer("k")).age()).isGreaterThan(ofSeconds(8));
+    world.wires().hold("a", "b");
+    CompletableFuture<RawClient.Answer> early = member.answer("k");
+    settle();
+    CompletableFuture<RawClient.Answer> late = member.answer("k");
+    settle();
+    world.wires().heal();
+    await(early);
+    assertThat(await(late).age()).isLessThan(ofMillis(5));
+
+    world.runFor(ofMillis(100));
+    RawClient.Answer hit = await(member.answer("k"));
+    assertThat(hit.simultaneous()).isTrue();
+    assertThat(hit.age()).isBetween(ofMillis(80), ofMillis(100));
+  }
+
   @Test
   void anAgeLosesAMarginForEachClockThatItPasses() {
     world.runFor(ofSeconds(10));

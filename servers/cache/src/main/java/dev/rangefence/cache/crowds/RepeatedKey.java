@@ -154,7 +154,8 @@ public final class RepeatedKey {
       return;
     }
     Stored answer = answerIn(one);
-    long answerSinceNanos = repeater.loop().clock().nanos() - one.ageNanos(0);
+    long ageNanos = one.leased(0) && mayReturn(answer) ? 0 : one.ageNanos(0);
+    long answerSinceNanos = repeater.loop().clock().nanos() - ageNanos;
     if (!leased || !one.leased(0) || answer.version().value() != copy.version().value()) {
       keep(answer, answerSinceNanos, one.leased(0));
     }
@@ -169,6 +170,14 @@ public final class RepeatedKey {
       ask(false);
     }
     served.forEach(reader -> reader.found(answer, answerSinceNanos));
+  }
+
+  /**
+   * The age is of the owner's lookup, and the lease of its later grant. In between, a key that is
+   * absent at both may have come and gone (S2).
+   */
+  private static boolean mayReturn(Stored answer) {
+    return answer.version().isAbsent();
   }
 
   /** As in R8. */
