@@ -14,6 +14,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ final class BoardFile implements Board.Sheet {
 
   /** A reader uses a board for a second after a command whose reply named it (U2). */
   private static final Duration LONGEST_USE = Duration.ofMillis(1100);
+
+  /** Only on these is a reader of the same file on this host, and sees each write at once. */
+  private static final List<String> LOCAL_FILE_SYSTEMS =
+      List.of("tmpfs", "devtmpfs", "ramfs", "ext4", "xfs", "btrfs", "zfs", "overlay");
 
   private final Path path;
   private final RandomAccessFile file;
@@ -47,8 +52,17 @@ final class BoardFile implements Board.Sheet {
             + path.toAbsolutePath();
   }
 
-  /** First deletes the files of gateways that were killed. */
   static BoardFile createIn(Path folder) throws IOException {
+    return createIn(folder, Files.getFileStore(folder).type());
+  }
+
+  /** First deletes the files of gateways that were killed. */
+  static BoardFile createIn(Path folder, String fileSystem) throws IOException {
+    if (!LOCAL_FILE_SYSTEMS.contains(fileSystem)) {
+      throw new IOException(
+          "%s is on %s, where a client might miss a recall; use a folder on one of %s"
+              .formatted(folder, fileSystem, String.join(", ", LOCAL_FILE_SYSTEMS)));
+    }
     try (DirectoryStream<Path> earlier = Files.newDirectoryStream(folder, PREFIX + "*")) {
       earlier.forEach(BoardFile::deleteIfAbandoned);
     }

@@ -1,6 +1,7 @@
 package dev.rangefence.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoardFileTest {
   @TempDir Path folder;
@@ -18,7 +21,7 @@ class BoardFileTest {
 
   @Test
   void everybodyMayReadItNobodyWriteItAndItEndsWithItsGateway() throws IOException {
-    BoardFile file = BoardFile.createIn(folder);
+    BoardFile file = BoardFile.createIn(folder, "tmpfs");
     Path path = pathOf(file);
     file.write(1, new byte[] {7});
 
@@ -33,17 +36,29 @@ class BoardFileTest {
 
   @Test
   void aNewGatewayDeletesOnlyTheFilesOfKilledOnes() throws IOException {
-    BoardFile running = BoardFile.createIn(folder);
+    BoardFile running = BoardFile.createIn(folder, "tmpfs");
     running.write(0, new byte[1]);
     Path killed = Files.writeString(folder.resolve("rangefence-board-1"), "notices");
     Path other = Files.writeString(folder.resolve("other"), "data");
 
-    BoardFile.createIn(folder).close();
+    BoardFile.createIn(folder, "tmpfs").close();
 
     assertThat(killed).doesNotExist();
     assertThat(other).exists();
     assertThat(pathOf(running)).exists();
     running.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nfs", "nfs4", "cifs", "ceph", "9p", "virtiofs", "fuse.sshfs"})
+  void aFolderThatAnotherHostMayShareIsLeftAlone(String fileSystem) throws IOException {
+    Path ofAnotherHost = Files.writeString(folder.resolve("rangefence-board-1"), "notices");
+
+    assertThatIOException()
+        .isThrownBy(() -> BoardFile.createIn(folder, fileSystem))
+        .withMessageStartingWith(folder + " is on " + fileSystem + ", ")
+        .withMessageContaining("tmpfs");
+    assertThat(folder.toFile().listFiles()).containsExactly(ofAnotherHost.toFile());
   }
 
   @Test
