@@ -68,6 +68,11 @@ final class Subletting {
     };
   }
 
+  /** Also those of replies that are still to come, since their offers have earlier positions. */
+  void endAll() {
+    board.endAll();
+  }
+
   private Resp subleases(long position, List<ReadClause> clauses, List<Finding> found, int uses) {
     ByteBuffer table =
         ByteBuffer.allocate(HEAD_BYTES + ROW_BYTES * found.size()).order(ByteOrder.LITTLE_ENDIAN);

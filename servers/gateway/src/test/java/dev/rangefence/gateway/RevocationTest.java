@@ -2,6 +2,7 @@ package dev.rangefence.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.copies.Board;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.KeyScope;
@@ -77,6 +78,26 @@ class RevocationTest implements Accounts {
     rights.clear();
     assertThat(rig.ask(login)).doesNotStartWith("-");
     assertExecFails("EXECABORT");
+  }
+
+  /** A board with no subleases has only notices that end them all. */
+  @ParameterizedTest
+  @ValueSource(strings = {"AUTH bob any", "HELLO 2 AUTH bob any", "RESET;AUTH bob any"})
+  void anotherUsersLoginEndsAllCopiesAndSoDoesTheEndOfThatConnection(String commands) {
+    Board board = new Board((_, _) -> {});
+    Subletting subletting = new Subletting(board, () -> "board", List.of(), rig);
+    long start = board.position();
+    Rig steady = new Rig(this, subletting);
+    steady.ask("AUTH ada old", "AUTH ada new", "AUTH secret wrong", "RESET", "AUTH ada old");
+    steady.channel.close();
+    Rig changing = new Rig(this, subletting);
+    changing.ask("AUTH ada old");
+    assertThat(board.position()).isEqualTo(start);
+
+    changing.ask(commands.split(";", -1));
+    assertThat(board.position()).isEqualTo(start + 1);
+    changing.channel.close();
+    assertThat(board.position()).isEqualTo(start + 2);
   }
 
   @Test

@@ -30,27 +30,41 @@ final class Rig implements Clock {
   }
 
   Rig(Accounts accounts, MemoryPool memory) {
-    this(accounts, memory, new ScriptedClient(), PlainWriters.parse("*"));
+    this(accounts, memory, new ScriptedClient(), PlainWriters.parse("*"), null);
+  }
+
+  Rig(Accounts accounts, Subletting subletting) {
+    this(
+        accounts,
+        new MemoryPool(1 << 20),
+        new ScriptedClient(),
+        PlainWriters.parse("*"),
+        subletting);
   }
 
   /** Another connection to the same gateway. */
   Rig(Rig first) {
-    this(first.shard.accounts(), first.memory, first.client, first.shard.plainWriters());
+    this(first.shard.accounts(), first.memory, first.client, first.shard.plainWriters(), null);
   }
 
-  private Rig(Accounts accounts, MemoryPool memory, ScriptedClient client, PlainWriters writers) {
+  private Rig(
+      Accounts accounts,
+      MemoryPool memory,
+      ScriptedClient client,
+      PlainWriters writers,
+      Subletting subletting) {
     this.memory = memory;
     this.client = client;
-    shard = attach(accounts, writers);
+    shard = attach(accounts, writers, subletting);
   }
 
   /** A connection to another gateway of the same cluster, which has this setting. */
   Rig atAnotherGateway(String plainWrites) {
     return new Rig(
-        shard.accounts(), new MemoryPool(1 << 20), client, PlainWriters.parse(plainWrites));
+        shard.accounts(), new MemoryPool(1 << 20), client, PlainWriters.parse(plainWrites), null);
   }
 
-  private LoopContext attach(Accounts accounts, PlainWriters writers) {
+  private LoopContext attach(Accounts accounts, PlainWriters writers, Subletting subletting) {
     channel.freezeTime(); // Or its timers would also go by the machine's clock.
     GatewayMeters meters =
         new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
@@ -64,7 +78,7 @@ final class Rig implements Clock {
             new LargeReads(this),
             meters,
             writers,
-            null);
+            subletting);
     RedisSession.attach(channel, context, 7);
     return context;
   }
