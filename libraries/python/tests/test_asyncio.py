@@ -91,6 +91,28 @@ async def test_gathered_reads_share_one_step(relay: Relay, tag: str) -> None:
     assert relay.sent.count(b"RF.STEP") == 1
 
 
+@pytest.mark.parametrize("reason", ["denied", "invalid"])
+@pytest.mark.parametrize("names", [("mine", "secret"), ("secret", "mine")], ids="-".join)
+@in_a_loop
+async def test_a_gathered_read_does_not_fail_for_another(
+    monkeypatch: pytest.MonkeyPatch, tag: str, names: tuple[str, str], reason: str
+) -> None:
+    client, exchange = connected(), rangefence.asyncio._client.exchange
+    await put_all(client, [tag + "mine"], "allow")
+
+    async def refusing(gateway: redis.asyncio.Redis, command: list[bytes], writes: bool) -> object:
+        if (tag + "secret").encode() in command:
+            raise ReadError("the whole command is refused", reason)
+        return await exchange(gateway, command, writes=writes)
+
+    def both(view: Reader) -> Awaitable[list]:
+        return asyncio.gather(*(view.get(tag + name) for name in names), return_exceptions=True)
+
+    monkeypatch.setattr(rangefence.asyncio._client, "exchange", refusing)
+    found = dict(zip(names, await client.snapshot(both, timeout=600), strict=True))
+    assert (found["mine"].value, found["secret"].reason) == (b"allow", reason)
+
+
 @in_a_loop
 async def test_a_lost_reply_is_unknown_and_the_write_is_sent_once(relay: Relay, tag: str) -> None:
     gateway = redis.asyncio.Redis(host="127.0.0.1", port=relay.server_address[1])

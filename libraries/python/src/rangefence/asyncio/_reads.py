@@ -6,6 +6,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Iterable
 
 from rangefence._answers import Answers, Clause, Entry, Key, Listing, clauses_of, results_of
+from rangefence._errors import ReadError
 from rangefence._protocol import Exchanges, Run
 
 
@@ -60,5 +61,13 @@ class Snapshot(Reader):
         """A call that is cancelled or fails leaves the others to ask for themselves."""
         async with self._lock:
             await asyncio.sleep(0)  # Lets the other tasks of a gather get this far.
-            if self._run.known(own) is None:
-                await self._exchange(self._run.learn([it for each in self._wanted for it in each]))
+            if self._run.known(own) is not None:
+                return
+            wanted = [it for each in self._wanted for it in each]
+            try:
+                await self._exchange(self._run.learn(wanted))
+                return
+            except ReadError as error:
+                if error.reason not in ("denied", "invalid") or wanted == own:
+                    raise
+            await self._exchange(self._run.learn(own))  # The fault may be another call's.
