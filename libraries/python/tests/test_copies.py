@@ -107,6 +107,18 @@ def holder(gateway: Gateway) -> Client:
     return client
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no reply names the user")
+def test_a_pool_that_connects_again_as_another_user_loses_its_copies(gateway: Gateway) -> None:
+    login = redis.UsernamePasswordCredentialProvider("ana", "secret")
+    pool = redis.ConnectionPool(credential_provider=login)
+    client = Client(redis.Redis(connection_pool=pool))
+    client.get("a")
+    login.username = "bob"
+    pool.disconnect()
+    client.get("a")
+    assert len(gateway.commands) == 2
+
+
 def test_real_copies_answer_until_a_write_recalls_them(
     relay: Relay, client: Client, tag: str
 ) -> None:

@@ -1,0 +1,27 @@
+# Copies that claimed too much
+
+An independent review found these by reading, before repeaters and the board were released. No run had shown them.
+
+## A repeater's absence tore a snapshot
+
+A repeater held a leased answer to be true from the owner's age until now. But the age is of the owner's lookup, and the grant comes later and checks only the version.
+A key that was set and deleted in between was absent at both, so a snapshot could show it absent beside a value from the time when it existed.
+
+A leased absence now counts its age from its arrival (R9), as in the Java client. The readers who asked first lose the owner's age too, which keeps the rule to one line.
+We looked for the same elsewhere. Pages are not repeated, a fronted key has a new version at each fill, and the board passes on no ages (U3).
+
+`snapshots.pml` shows the torn read with `BUG_LEASED_ABSENCE_KEEPS_AGE`. `RepeatersTest.aLeasedAbsenceIsNoOlderThanItsLease` checks the age in the code, and `RepeaterBugsTest` that it fails without the fix. No test holds a real owner between its lookup and its grant.
+
+## A board on a network file system could give stale reads
+
+Two hosts that mount one NFS volume can see the same device and inode, but not each other's writes at once. A reader could then miss a recall.
+The gateway now makes a board only on a listed local file system. A list of network ones would let each unknown one through. Memory alone would have refused an `emptyDir` on a disk, which is safe.
+
+`BoardFileTest` checks the refusal by the file system's name. We did not run it on NFS.
+
+## Copies outlived a change of user
+
+After `AUTH` as another user, Node's copies still answered with the first user's keys. The gateway now ends all subleases at such a change, and again when that connection closes, since the client comes back as its first user (`RevocationTest`).
+The review proposed doing so only if the connection had had a sublease. That misses copies from an earlier connection of the same client.
+
+**Still open:** the gateway cannot tell that a new connection with another user belongs to the same pool (`test_copies.py`). The cure would be for the client to drop its copies when its login changes.
