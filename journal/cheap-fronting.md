@@ -17,7 +17,8 @@ In a tight loop, the routine `read` took 730 µs and the probe 110. `read` prove
 
 Two changes take no lock that excludes a query: renaming the schema, and adding a child. Each run looks for those under its own snapshot, which costs 8 µs.
 In a tight loop, counting the client, a shortcut takes 44 µs and the bare `SELECT` 29. The planted bugs are in `model/front-shortcuts.pml`.
-Partitioned tables keep the routine, since partitions come and go with no such lock. So does a result of over 64 KiB: a top-level query holds its lock until its rows are sent, and a paused server must not hold up a migration.
+We overlooked a third, [renaming an enum's label](bugs/a-fronted-read-spells-by-another-catalog.md), so values with an enum keep the routine.
+Partitioned tables keep it too, since partitions come and go with no such lock. So does a result of over 64 KiB: a top-level query holds its lock until its rows are sent, and a paused server must not hold up a migration.
 
 Smaller steps, each by itself:
 

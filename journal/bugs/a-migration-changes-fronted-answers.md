@@ -13,4 +13,4 @@ A view with a column `tableoid` read as `[]`. Both now fail, as does a foreign t
 
 We did not refuse every table that is unfit for memory. A value column that has become an enum still reads as SQL shows it, and an error there would be an outage for nothing.
 
-The check of the columns is part of [the look at the catalog](a-fronted-read-follows-another-catalog.md), and has no cost of its own. Test: `ReadsTest`.
+The check of the columns is part of [the look at the catalog](a-fronted-read-follows-another-catalog.md), and has no cost of its own. Test: `BothReadPathsTest`.

@@ -49,10 +49,12 @@ create function value_expression(part name, spelling text) returns text language
 
 -- Makes the function that gives the value of one key's parts, from the rows of these tables alone.
 -- It is told the value's spellings each time, since a migration may change a type.
+-- It is told their columns too, since a snapshot shows a new definition before the session hears of its reader.
 -- A plan for every key would lock every partition's indexes.
 create function define_reader(f fronted) returns void language plpgsql as $$
 begin
-  perform run_ddl(format('create or replace function rangefence_front.%I(pg_catalog.text[], pg_catalog.oid[], pg_catalog.text[])
+  perform run_ddl(format('create or replace function rangefence_front.%I(
+        pg_catalog.text[], pg_catalog.oid[], pg_catalog.text[], pg_catalog.name[])
       returns pg_catalog.text language plpgsql stable
       set plan_cache_mode = %s as %L',
     'rows_' || f.name,
@@ -60,10 +62,12 @@ begin
       when 'p' then 'force_custom_plan' else 'force_generic_plan' end,
     format($body$
       begin
+        if $4 <> %L then raise serialization_failure using message = %L; end if;
         return (select '[' || coalesce(string_agg(item, ',' order by item collate "C"), '') || ']'
           from (select to_json(r.*)::text item
             from (select %s from %s t where %s and array_position($2, t.tableoid) is not null) r) items);
       end $body$,
+      f.value_columns, format('the columns of %s changed during the read', f.name),
       (select string_agg(format('case $3[%s] when ''big'' then %s when ''label'' then %s when ''labels'' then %s else %s end as %I',
           n, value_expression(part, 'big'), value_expression(part, 'label'), value_expression(part, 'labels'),
           value_expression(part, 'plain'), part), ', ' order by n)
@@ -101,6 +105,25 @@ begin
     left join pg_attribute a on a.attrelid = tables[1] and a.attname = wanted;
 end $$;
 
+-- Whether the session's cache of the catalog, which spells a value's labels, has those of the caller's snapshot.
+-- The table names each type, whose own schema may be closed to this role. coalesce() strips a domain.
+create function knows_labels(f fronted, root oid, spellings text[]) returns boolean language plpgsql stable as $$
+declare
+  part record;
+  cached text[];
+begin
+  for part in select attname, (leaf_of(atttypid)).leaf, spelling
+      from unnest(f.value_columns, spellings) u(wanted, spelling)
+      join pg_attribute on attrelid = root and attname = wanted where spelling in ('label', 'labels') loop
+    execute format('select concat(enum_range(coalesce((null::%s).%I%s, null)))::text[]',
+      table_of(f), part.attname, case part.spelling when 'labels' then '[1]' end) into cached;
+    if cached <> array(select enumlabel::text from pg_enum where enumtypid = part.leaf order by enumsortorder) then
+      return false;
+    end if;
+  end loop;
+  return true;
+end $$;
+
 -- What read() returns, all under the caller's snapshot, with the stamp of each name's layout.
 create function read_once(keys text[], out texts text[], out refusals text[], out stamps jsonb)
 language plpgsql stable set search_path from current as $$
@@ -125,9 +148,10 @@ begin
     stamps[f.name] := to_jsonb(seen.stamp);
     -- A query is planned by the session's cache of the catalog, which hears of a commit after snapshots show
     -- it. Whoever attached a partition holds its lock until then, and pg_relation_size waits for that lock.
-    -- A schema is renamed with no lock.
+    -- A schema or a label is renamed with no lock.
     perform pg_relation_size(part, 'init') from unnest(seen.tables) part;
-    if to_regclass(table_of(f)) is distinct from seen.tables[1] then
+    if (case when to_regclass(table_of(f)) is distinct from seen.tables[1] then true
+        when seen.spellings && '{label,labels}' then not knows_labels(f, seen.tables[1], seen.spellings) end) then
       raise serialization_failure using message = format('%s changed during the read', table_of(f));
     end if;
     foreach pair slice 1 in array asked.places loop
@@ -138,7 +162,8 @@ begin
           f.name, array_to_string(f.key_columns, '/'), array_to_string(f.key_kinds, ', '));
         continue;
       end if;
-      execute format('select %I($1, $2, $3)', 'rows_' || f.name) into value using parts, seen.tables, seen.spellings;
+      execute format('select %I($1, $2, $3, $4)', 'rows_' || f.name) into value
+        using parts, seen.tables, seen.spellings, f.value_columns;
       if octet_length(value) > 16777216 then
         refusals[place] := 'the rows of the key are larger than 16 MiB';
         continue;

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read equals SQL at one instant, whatever DDL commits during it or has committed before. */
@@ -241,28 +240,6 @@ final class ReadsTest extends Stage {
     reload.join();
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          count   | alter table t rename count to n                                   | count does not exist
-          to_json | alter table t drop to_json                                        | to_json does not exist
-          v       | alter table t enable row level security, force row level security | row-level security
-          v       | alter table t alter id type float4                                | id now has type real
-          v       | alter table t rename to u; create view t as select *, tableoid from u | not an ordinary table
-          """)
-  void aReadFailsWhereAMigrationWouldGiveItOtherRows(String column, String ddl, String why)
-      throws Exception {
-    owner.run("create table t as select 1 id, 5000 as " + column);
-    admin.add("t", "t", List.of("id"), List.of(column));
-    assertThat(read("t/1")).contains("5000");
-    owner.run(ddl);
-    assertThatThrownBy(() -> read("t/1")).hasMessageContaining(why);
-    assertThatThrownBy(() -> read("t/2")).hasMessageContaining(why);
-  }
-
   /** Its client can then ask another server, long before a connection would time out. */
   @Test
   void aReadFailsAtOnceWhileTheDatabaseIsOutOfReach() throws Exception {
@@ -293,37 +270,6 @@ final class ReadsTest extends Stage {
         "select count(*) from pg_stat_activity where query ~ '[.]read' and backend_start >"
             + " ?::timestamptz";
     assertThat(superuser.text(sessions, before)).contains("1");
-  }
-
-  @Test
-  void aChildWithTwoParentsIsRead() throws Exception {
-    owner.run("create table audited(); create table t(id int, v int)");
-    admin.add("t", "t", List.of("id"), List.of("v"));
-    owner.run("create table child() inherits (audited, t); insert into child values (1, 0)");
-    assertThat(read("t/1")).isEqualTo(OLD);
-  }
-
-  @Test
-  void aSettingOfTheDatabaseThinsOutNoRows() throws Exception {
-    owner.run(
-        """
-        create extension btree_gin; create table t as select 1::int8 id, 0 v from generate_series(1, 5000);
-        create index on t using gin (id); alter database %s set gin_fuzzy_search_limit = 10
-        """
-            .formatted(databaseName));
-    admin.add("t", "t", List.of("id"), List.of("v"));
-    assertThat(read("t/1").split(",", -1)).hasSize(5000);
-  }
-
-  @Test
-  void aTableWhoseMissesAreRefusedHasAProblemUntilOneSucceeds() throws Exception {
-    owner.run("revoke select on grants from owner");
-    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("permission denied");
-    assertThat(standing().problems().get("acl")).contains("permission denied");
-
-    owner.run("grant select on grants to owner");
-    read("acl/1");
-    assertThat(standing().problems()).isEmpty();
   }
 
   @ParameterizedTest

@@ -189,6 +189,45 @@ final class ShortcutsTest extends Stage {
     assertThat(read.join()).containsExactly(NEW);
   }
 
+  /** The session is held after its snapshot, and before it spells a row. */
+  @Test
+  void aLabelThatIsRenamedDuringAReadSpellsNoOlderRow() throws Exception {
+    owner.run(
+        """
+        create type level as enum ('member', 'guest');
+        alter table live.t alter count type level using 'member'
+        """);
+    rewrite(
+        "value_expression",
+        "concat(t.%1$I) end",
+        "concat(case when pg_advisory_xact_lock_shared(9) is not null then t.%1$I end) end");
+    admin.alter("t", null, null, List.of("count"));
+    admin.pause("t");
+    values("t/2"); // The session gives up its first shortcut.
+    superuser.run("select pg_advisory_lock(9)");
+    var read = startRead();
+    await("exists (select from pg_locks where not granted and objid = 9)");
+    owner.run(
+        "alter type level rename value 'member' to 'admin'; update live.t set count = 'guest'");
+    superuser.run("select pg_advisory_unlock(9)");
+    assertThat(read.join()).containsExactly("[{\"count\":\"guest\"}]");
+  }
+
+  @Test
+  void aSessionThatIsNotAtReadCommittedIsRefused() throws Exception {
+    reader.run("set default_transaction_isolation = 'repeatable read'");
+    assertThatThrownBy(() -> values("t/1")).hasMessageContaining("at read committed");
+  }
+
+  @Test
+  void aSessionThatHasLostItsSettingsIsLeftToTheRoutine() throws Exception {
+    owner.run("alter table live.t alter count type timestamptz using '2030-01-01 00:00+00'");
+    values("t/1");
+    values("t/1");
+    reader.run("reset all; set timezone = 'Asia/Tokyo'");
+    assertThat(values("t/1")).containsExactly("[{\"count\":\"2030-01-01T00:00:00+00:00\"}]");
+  }
+
   @Test
   void aLongValueIsLeftToTheRoutineWhichSendsItUnderNoLock() throws Exception {
     admin.pause("t");
