@@ -7,6 +7,7 @@ import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.internal.Backoff;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Converters;
 import dev.rangefence.launcher.Exit;
@@ -70,18 +71,19 @@ public final class BackupCommand extends TargetedCommand {
     }
     BackupFolder folder = new BackupFolder(path);
     ClosedCluster.refuse(target.admin());
+    ClusterVersion version = target.admin().clusterVersion().join();
     try {
       if (join) {
-        help(folder);
+        help(folder, version);
       } else {
-        lead(folder);
+        lead(folder, version);
       }
     } catch (IOException e) {
       throw FileFailures.naming(path, e);
     }
   }
 
-  private void lead(BackupFolder folder) throws IOException {
+  private void lead(BackupFolder folder, ClusterVersion version) throws IOException {
     if (target.storage().overview().join().groups().isEmpty()) {
       throw new CommandFailure(
           Exit.REFUSED,
@@ -91,7 +93,7 @@ public final class BackupCommand extends TargetedCommand {
         FileChannel _ = folder.announce()) {
       Draft draft = new Draft(folder, target.access().clusterId().orElseThrow());
       draft.dropDamagedParts();
-      Manifest manifest = copyUntilWhole(draft);
+      Manifest manifest = copyUntilWhole(draft, version);
       System.out.println("saved " + manifest.describe(draft.number));
       if (manifest.missing().isEmpty()) {
         tellCluster(manifest);
@@ -103,7 +105,7 @@ public final class BackupCommand extends TargetedCommand {
    * The leading process may take a new instant, and this one then follows it. Before its first, it
    * may check files for hours.
    */
-  private void help(BackupFolder folder) throws IOException {
+  private void help(BackupFolder folder, ClusterVersion version) throws IOException {
     Set<Long> tried = new HashSet<>();
     Duration waited = Duration.ZERO;
     int joined = 0;
@@ -119,7 +121,7 @@ public final class BackupCommand extends TargetedCommand {
         ClusterView view =
             ClusterView.join(target.access().network(), target.access().loop(), ticket);
         try (ViewCopy copy =
-            new ViewCopy(folder, number, ticket, new PacedSource(view, bytesPerSecond))) {
+            new ViewCopy(folder, number, ticket, new PacedSource(view, bytesPerSecond, version))) {
           copy.help(copied);
           System.out.printf(
               "copied %d parts of backup %d, which its first process will end%n",
@@ -153,12 +155,12 @@ public final class BackupCommand extends TargetedCommand {
     }
   }
 
-  private Manifest copyUntilWhole(Draft draft) throws IOException {
+  private Manifest copyUntilWhole(Draft draft, ClusterVersion version) throws IOException {
     Backoff backoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(5));
     Stall stall = new Stall(System.nanoTime());
     while (true) {
       try {
-        return copy(draft, stall);
+        return copy(draft, stall, version);
       } catch (StorageAdminException | CompletionException e) {
         StorageAdminException cause = StorageAdminException.in(e);
         if (cause.kind() == StorageAdminException.Kind.REFUSED
@@ -172,7 +174,7 @@ public final class BackupCommand extends TargetedCommand {
     }
   }
 
-  private Manifest copy(Draft draft, Stall stall) throws IOException {
+  private Manifest copy(Draft draft, Stall stall, ClusterVersion version) throws IOException {
     ClusterAccess access = target.access();
     StorageOverview overview =
         withoutMissing ? LostTablets.confirm(target.storage()) : target.storage().overview().join();
@@ -181,7 +183,7 @@ public final class BackupCommand extends TargetedCommand {
     String instant = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     System.err.println("writes waited for at most " + (view.pause().toMillis() + 1) + " ms");
     long openedNanos = System.nanoTime();
-    PacedSource source = new PacedSource(view, bytesPerSecond);
+    PacedSource source = new PacedSource(view, bytesPerSecond, version);
     try {
       draft.begin();
       try (ViewCopy copy = new ViewCopy(draft.folder, draft.number, view.ticket(), source)) {

@@ -3,6 +3,7 @@ package dev.rangefence.cli.backup;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Compression;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
@@ -21,18 +22,26 @@ import java.util.function.ToLongFunction;
 final class PacedSource implements PartCopier.Source {
   static final int READS_PER_GROUP = 6;
 
+  /**
+   * A storage node of release 0.4 lets 32 reads of a view be open, and 16 processes may share it.
+   */
+  private static final int READS_PER_OLDER_GROUP = 2;
+
   /** Finding a key costs storage about as much as reading this many bytes of a value. */
   private static final int KEY_COST_BYTES = 256;
 
   private final ClusterView view;
+  private final int readsPerGroup;
   private final double nanosPerByte;
   private final Map<Integer, Semaphore> turns = new ConcurrentHashMap<>();
 
   private volatile long activeNanos = System.nanoTime();
 
-  PacedSource(ClusterView view, long bytesPerSecond) {
+  PacedSource(ClusterView view, long bytesPerSecond, ClusterVersion version) {
     this.view = view;
-    this.nanosPerByte = READS_PER_GROUP * 1e9 / bytesPerSecond;
+    this.readsPerGroup =
+        version.isAtLeast(ClusterVersion.V0_5) ? READS_PER_GROUP : READS_PER_OLDER_GROUP;
+    this.nanosPerByte = readsPerGroup * 1e9 / bytesPerSecond;
   }
 
   /** Since when it has been waiting for storage: the last time that a read began, or ended well. */
@@ -60,10 +69,9 @@ final class PacedSource implements PartCopier.Source {
                 .sum());
   }
 
-  private <T> T inTurn(
-      long position, Supplier<CompletableFuture<T>> read, ToLongFunction<T> costBytes) {
+  <T> T inTurn(long position, Supplier<CompletableFuture<T>> read, ToLongFunction<T> costBytes) {
     Semaphore turn =
-        turns.computeIfAbsent(view.groupAt(position), _ -> new Semaphore(READS_PER_GROUP, true));
+        turns.computeIfAbsent(view.groupAt(position), _ -> new Semaphore(readsPerGroup, true));
     turn.acquireUninterruptibly();
     try {
       long startNanos = System.nanoTime();
