@@ -82,6 +82,22 @@ Three runs of `bench front --sync`, on 8 cores of a machine whose other 24 were 
 An earlier figure for a miss, 4.5 to 4.9 times, lies between the two ratios. Which is fair depends on the application: a database that serves a `SELECT` every millisecond wakes for each, and a saturated one does not. Under load misses share statements, which this does not measure.
 The CPU is that of all the database's processes, so its background work is in both sides, and flatters the paced ratio a little.
 
+### On a machine with no other work
+
+We ran `bench front --sync` again at 3192ab24, on 32 AMD EPYC cores. The host withheld 9% of the CPU time asked for, and most times were longer than above.
+Our own limit of 340 s ended it before it had printed the commits, so only the reads have figures.
+
+| | Median, µs | The database's CPU, µs |
+|---|---|---|
+| 8 hits, ordinary | 253; 322; 252 | 24; 167; 81 |
+| 8 hits, fronted | 284; 337; 299 | 31; 116; 80 |
+| A miss | 2,144; 924; 1,431 | 890; 400; 665 |
+| A read of a paused table | 1,790; 1,006; 880 | 524; 309; 309 |
+| A `SELECT` in a loop | 180; 134; 165 | 112; 89; 103 |
+| A `SELECT` at the misses' pace | 175; 78; 111 | 322; 122; 211 |
+
+A miss cost 7.9, 4.5 and 6.5 times the loop's `SELECT`, and 2.8, 3.3 and 3.2 times the paced one. So the target of 3 is **missed** here by either measure. The CPU beside hits is the database's background work.
+
 ### Where a miss goes
 
 With pgbench and its backend on one core, the backend's CPU in µs, three times each:

@@ -40,7 +40,15 @@ The first figures were from two cores of a busy machine, with the cluster on the
 
 At best it took 17.6 µs: 5.4 in the application's own code, 2.8 for an empty snapshot, and the rest at about 0.5 for each clause.
 
-[The published figures](../docs/performance.md#from-python-and-node) are one run of `bench groups` on 12 cores, of which the host took 7%. Memberships now change 20 times a second in it, as they do for Java. No answer was wrong.
+We then ran `bench groups` once on 12 cores, of which the host took 7%. Other work had five of them during most of the last three rows. Memberships now change 20 times a second in it, as they do for Java. No answer was wrong. SQL is in brackets.
+
+| | Blocking Python 3.11 | asyncio | Node 20 |
+|---|---|---|---|
+| Hot, one caller: p50, µs | 59; 59; 60 (133; 131; 316) | 57; 75; 52 (129; 132; 118) | 46; 45; 46 (470; 139; 499) |
+| Hot, 16 callers in one process: thousands a second | 15; 12; 12 (13; 10; 11) | 14; 12; 14 (21; 21; 31) | 16; 15; 15 (20; 15; 15) |
+| Hot, 16 processes: thousands a second | 71; 46; 106 (64; 54; 74) | 85; 109; 50 (36; 38; 43) | 32; 109; 103 (46; 37; 40) |
+| Any user and table, one caller: p50, µs | 2,040; 1,960; 1,760 (206; 141; 144) | 2,820; 1,900; 2,190 (153; 146; 160) | 1,470; 1,950; 2,470 (191; 274; 228) |
+
 A second run had four cores, 2,000 users and 5,000 tables. Blocking Python took 64 to 65 µs beside SQL's 141 to 145, asyncio 64, 952 and 66 beside 157 to 220, and Node 31 to 50 beside 116 to 269.
 
 | Aim | Result |
@@ -49,6 +57,21 @@ A second run had four cores, 2,000 users and 5,000 tables. Blocking Python took 
 | Twice SQL's rate with 16 callers in one process | Missed: 0.4 to 1.2 times. SQL's work is on 16 other cores, and ours is all in the caller's thread. asyncpg spends about 40 µs there, so we would have to take 20 |
 | The same with 16 processes | 0.7 to 3.0 times, and over 2 in four of nine turns. Other work shared the cores, so this is not settled |
 | A cold check near one round trip for each step | Only once the servers' code is compiled, and the trip is one to storage. See below |
+
+### On a machine with no other work
+
+[The published figures](../docs/performance.md#from-python-and-node) are three turns of one later run, on 32 cores. It was not quiet either, since the host withheld 7% of the CPU time asked for. No answer was wrong.
+
+| Aim | Blocking Python | asyncio | Node | |
+|---|---|---|---|---|
+| A third of SQL's time | 0.18; 0.18; 0.17 | 0.15; 0.14; 0.14 | 0.09; 0.36; 0.10 | Met in eight turns of nine |
+| Twice SQL's rate, 16 callers in one process | 1.9; 1.6; 2.2 | 0.9; 1.2; 1.1 | 1.1; 3.4; 1.3 | **Missed** in seven of nine |
+| The same, 16 processes | 5.0; 5.5; 5.0 | 5.3; 6.6; 5.3 | 8.7; 8.0; 6.3 | Met |
+
+- Python meets the first aim here mostly because SQL took twice as long as on the 12 cores. Its own time fell by only a fifth.
+- In Node's slow turn it sent 82 commands for 100 checks, made 728 checks a second, and had a p99 of 9 ms. asyncio's second turn had 3.6 commands and 2.3 ms. Both look like [the refills below](#runs-of-2-ms).
+- On the cold cluster a check took 45, 24 and 20 ms, with four commands.
+- Java did badly, after a warm-up of 15 s where its published figures have 60. Its hot p50 was 16, 126 and 139 µs beside SQL's 292, 254 and 252. For any user and table it made 7,500 to 10,800 checks a second, beside 26,000 to 29,000. We did not find out why.
 
 ### A cheaper hit
 

@@ -63,7 +63,30 @@ One pair of runs each, with two servers and 8 cores, at 4,000 queries a second:
 | `revoke` | 6.7 | 36 | 11 | 31 |
 
 One pair proves little, but `revoke` may lose. Nearly all its queries ask the owner anyway, so a repeater there saves no message, and its frames have no warranty.
-Commit 64626046 has a crowded key ride to its owner in that case. It has not been timed, and is left out.
+Commit 64626046 has a crowded key ride to its owner in that case. The runs below found it worse, so it is left out.
+
+### Two servers again
+
+We ran three builds side by side with one seed, each on cores of its own that were drawn at random, after 15 s of warm-up. The machine had 32 AMD EPYC cores, and its host took 1.4% of their time at most.
+*Before* is 83192d51, which has no repeaters and lacks other changes too. *Now* is 3192ab24 with two switches, which commit 6cc2830b has with the script. No answer was stale or torn.
+
+| Load | Build | Query p50, ms | Query p99, ms | Write p50, ms | Write p99, ms | Server µs a query | Errors |
+|---|---|---|---|---|---|---|---|
+| The case above: `revoke --objects 20000 --ranges 1024 --rate 4000`, 20 s on 8 cores | Before | 0.36; 0.36; 0.35 | 49; 80; 36 | 42; 64; 35 | 158; 216; 141 | 192; 201; 188 | 546; 353; 75 |
+| | Now | 0.37; 0.36; 0.37 | 46; 39; 36 | 36; 34; 34 | 142; 155; 139 | 192; 189; 195 | 14; 0; 14 |
+| | Now, with no repeaters | 0.38; 0.36; 0.37 | 50; 30; 60 | 38; 20; 54 | 147; 139; 191 | 187; 193; 195 | 0 |
+| | A crowded key rides to its owner | 0.36; 0.40; 0.37 | 109; 946; 38 | 66; 32; 31 | 255; 324; 150 | 201; 238; 191 | 5; 0; 0 |
+| `revoke --rate 4000`, 20 s on 10 cores | Before | 0.32; 0.35; 0.29 | 1.3; 2.6; 1.6 | 3.1; 3.5; 3.0 | 7.9; 12; 7.6 | 151; 178; 143 | 0 |
+| | Now | 0.33; 0.36; 0.32 | 2.6; 2.7; 3.0 | 3.2; 3.7; 3.1 | 10; 17; 8.5 | 171; 183; 163 | 0 |
+| | It rides to its owner | 0.33; 0.38; 0.32 | 2.6; 5.6; 1.8 | 3.2; 3.5; 3.2 | 8.6; 24; 9.3 | 160; 272; 158 | 0 |
+| `one-key --rate 8000`, 10 s on 10 cores, two runs | Before | 0.37; 0.43 | 3.3; 4.0 | 6.1; 6.7 | 17; 25 | 87; 100 | 0 |
+| | Now | 0.45; 0.52 | 3.9; 4.2 | 5.8; 6.7 | 16; 24 | 117; 129 | 0 |
+| | It rides to its owner | 0.43; 0.51 | 5.4; 29 | 5.7; 6.6 | 22; 112 | 117; 135 | 0 |
+
+- **The fivefold loss did not come back.** That case has a p99 of 30 ms or more in every build, also with no repeaters. We did not look into its errors.
+- **With its default data, `revoke` is slower than before** in three runs of three, by 2.0, 1.05 and 1.9 times. Those runs had no variant that lacks only the repeaters, so they do not name the cause.
+- At a load that its owner can take alone, `one-key` gains nothing from a second server, and the servers spend a third more CPU.
+- Riding to the owner had the higher p99 in seven of eight runs.
 
 ## The onset
 
