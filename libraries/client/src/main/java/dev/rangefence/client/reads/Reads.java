@@ -172,7 +172,17 @@ public final class Reads {
   }
 
   /** A key that rides in a request which leaves anyway costs no message. */
+  static final boolean OWN = System.getenv("TRIAL_OWN") != null;
+
   private @Nullable Connection repeaterFor(Key key) {
+    if (OWN) {
+      Connection owner = router.owner(key);
+      for (KeysCall call : unsent) {
+        if (owner != null && owner.equals(call.ordinaryServer()) && owner.problem() == null && router.crowded().isRepeater(owner, key, router.map())) {
+          return owner;
+        }
+      }
+    }
     for (KeysCall call : unsent) {
       Connection server = call.ordinaryServer();
       if (server != null

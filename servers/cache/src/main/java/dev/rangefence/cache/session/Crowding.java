@@ -22,6 +22,7 @@ final class Crowding {
   private static final int MAX_UNTOLD = 256;
 
   private final List<CrowdVerdict> untold = new ArrayList<>(0);
+  static final boolean ON = System.getenv("TRIAL_OFF") == null;
   private final Link<CacheMessage> link;
   private final Shared shared;
   private final Crowds crowds;
@@ -50,7 +51,7 @@ final class Crowding {
   }
 
   private boolean mayBeSentAway() {
-    return !holder.isRepeater()
+    return ON && !holder.isRepeater()
         && link.peerVersion().isAtLeast(ClusterVersion.V0_5)
         && shared.ownership().clusterVersion().isAtLeast(ClusterVersion.V0_5)
         && shared.ownership().map().servers().size() > 1;
