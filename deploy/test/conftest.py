@@ -16,7 +16,8 @@ RANGEFENCE = Path(__file__).parents[2] / "bin/rangefence"
 def namespace(tmp_path: Path) -> Iterator[Namespace]:
     """It has the Secrets that the manual says to make."""
     keyring = tmp_path / "keyring"
-    subprocess.run([RANGEFENCE, "certs", keyring, "--hosts", "shop-gateway.test.svc"], check=True)
+    hosts = "shop-gateway.test.svc,localhost"
+    subprocess.run([RANGEFENCE, "certs", keyring, "--hosts", hosts], check=True)
     secrets = {
         f"shop-{role}": keyring / role for role in ("controller", "storage", "cache", "gateway")
     }

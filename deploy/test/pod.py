@@ -99,15 +99,18 @@ class Pod:
             return False
 
     def await_ready(self) -> None:
+        self.await_probes("startupProbe", "readinessProbe")
+        assert self.passes(self.container["livenessProbe"])
+        self.ready = True
+
+    def await_probes(self, *kinds: str) -> None:
         give_up = time.monotonic() + 300
-        for kind in "startupProbe", "readinessProbe":
+        for kind in kinds:
             while not self.passes(self.container[kind]):
                 assert self.process.poll() is None and time.monotonic() < give_up, (
                     self.log.read_text()
                 )
                 time.sleep(0.2)  # The kubelet may look at any moment.
-        assert self.passes(self.container["livenessProbe"])
-        self.ready = True
 
     def stop(self) -> None:
         self.process.terminate()

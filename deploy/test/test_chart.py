@@ -1,7 +1,10 @@
 import contextlib
 import json
 import os
+import re
+import socket
 import subprocess
+import sys
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
@@ -78,8 +81,32 @@ def install_and_roll(namespace: Namespace, **values: object) -> None:
     assert images_of_nodes(namespace) == {"rebuilt"}
 
 
+def run_a_service_beside_the_manuals_gateway(namespace: Namespace) -> None:
+    """Pods share this machine's 127.0.0.1, so the gateway gets a free port there."""
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = str(free.getsockname()[1])
+    manual = (ROOT / "docs/kubernetes.md").read_text()
+    [text] = re.findall(r"^initContainers:.*?(?=```)", manual, re.DOTALL | re.MULTILINE)
+    spec = yaml.safe_load(text.replace("catalog", NAMESPACE).replace("6379", port))
+    [gateway] = spec["initContainers"]
+    spec["containers"] = [gateway | {"image": "new"}]
+    spec["volumes"].append({"name": "tmp", "emptyDir": {}})
+    gateway["volumeMounts"].append({"name": "tmp", "mountPath": "/tmp"})
+    spec["terminationGracePeriodSeconds"] = 30
+    pod = namespace.start({"spec": spec}, "service", "a")
+    pod.await_probes("startupProbe")
+    service = [sys.executable, "-B", ROOT / "deploy/test/service.py"]
+    subprocess.run(
+        [*service, port, namespace.site.secrets["shop-admin"]],
+        env=os.environ | {"PYTHONPATH": str(ROOT / "libraries/python/src")},
+        check=True,
+    )
+    pod.stop()
+
+
 def test_roll_on_storage_nodes(namespace: Namespace) -> None:
     install_and_roll(namespace, cache={"settings": {"memory": "256Mi"}})
+    run_a_service_beside_the_manuals_gateway(namespace)
 
 
 def test_roll_on_postgres(namespace: Namespace, database: str) -> None:
