@@ -330,6 +330,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A test run in lanes](a-test-run-in-lanes.md) | Record |
 | [A shorter build](a-shorter-build.md) | Not shipped |
 | [What became of the 56 tests that 0.3.2 expected to fail](the-56-tests-that-were-expected-to-fail.md) | Record |
+| [What became of the 90 tests that 0.4.1 expected to fail](the-90-tests-that-were-expected-to-fail.md) | Record |
 | [Testing 0.4.0 again, and then its fixes](testing-0.4.0-again.md) | Record |
 | [Service in a steady state](service-in-a-steady-state.md) | Record |
 | [Testing the first fixes of 0.4.1, and then the next](testing-the-first-fixes-of-0.4.1.md) | Record |
