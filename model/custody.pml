@@ -8,7 +8,7 @@
  * go back to it. A log is the last index of each of its eras, and separately the set of its writes,
  * which no rule may look at.
  *
- * With FORMER, release 0.4.0 retires the groups, and the controllers' log stands in for their ends.
+ * With FORMER, the groups were retired before 0.4.1, and the controllers' log stands in for their ends.
  * A rollback need lose none of its entries, so any leap since the keeper's entry stops the cluster.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.

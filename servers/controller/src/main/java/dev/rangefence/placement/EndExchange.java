@@ -18,7 +18,7 @@ final class EndExchange {
   final GroupEnds known = new GroupEnds();
   private final NodeReports reports;
 
-  /** What each node had when it last had all that this leader knew. One of 0.4.0 never says. */
+  /** What each node had when it last had all that this leader knew. */
   private final Map<String, Long> digests = new TreeMap<>();
 
   EndExchange(NodeReports reports) {
@@ -38,7 +38,7 @@ final class EndExchange {
     digests.remove(node);
   }
 
-  boolean areKeptBy(String node) {
+  private boolean areKeptBy(String node) {
     return digests.containsKey(node);
   }
 
@@ -76,7 +76,10 @@ final class EndExchange {
     return reports.plannedLeads().stream().map(Lead::node).allMatch(this::areKeptBy);
   }
 
-  /** Whether those leaders have the end of a retired group, as far as their releases keep any. */
+  /**
+   * Whether those leaders have the end of a retired group. If its own leader tells of no ends, the
+   * group ends without one, and gets a stand-in as those of earlier releases do.
+   */
   boolean isKept(int group, Lead retired) {
     if (!areKeptBy(retired.node())) {
       return reports.hasHeardForARound();

@@ -46,7 +46,7 @@ final class KeylessGroups {
         }
       } else if (isKeyless(id)) {
         reports.holders().getOrDefault(id, List.of()).stream()
-            .filter(node -> reports.hasTakenPart(node, id) && reports.ends.areKeptBy(node))
+            .filter(node -> reports.hasTakenPart(node, id))
             .forEach(node -> ask(new Question(node, id)));
       }
     }

@@ -42,7 +42,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
   private static final int FORMAT_VERSION = 2;
   private static final String FILE = "placement";
 
-  /** Raft sums only what was written. Release 0.4.0 neither writes nor reads this file. */
+  /** Raft sums only what was written. Snapshots from before 0.4.1 lack this file. */
   private static final String SUM_FILE = "placement-sum";
 
   private static final Codec<Decision> DECISIONS = Codec.of(Decision.class);

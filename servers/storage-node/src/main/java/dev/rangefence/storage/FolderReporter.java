@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.storage.group.EndKeeper;
 import dev.rangefence.storage.group.Group;
-import dev.rangefence.storage.group.UpgradedPlacement;
+import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.PlacementMessage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -16,15 +16,16 @@ import java.util.concurrent.CompletableFuture;
  */
 final class FolderReporter {
   private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
 
-  private final UpgradedPlacement placement;
+  private final PlacementCaller placement;
   private final Loop loop;
   private final Groups groups;
   private final EndKeeper ends;
   private volatile boolean isNew;
   private volatile boolean closed;
 
-  FolderReporter(UpgradedPlacement placement, Loop loop, Groups groups, EndKeeper ends) {
+  FolderReporter(PlacementCaller placement, Loop loop, Groups groups, EndKeeper ends) {
     this.placement = placement;
     this.loop = loop;
     this.groups = groups;
@@ -55,7 +56,7 @@ final class FolderReporter {
     ends.forget();
     return isNew
         ? placement
-            .call(new PlacementMessage.NewFolder())
+            .call(new PlacementMessage.NewFolder(), TIMEOUT)
             .thenAccept(reply -> isNew = !(reply instanceof PlacementMessage.Done))
         : completedFuture(null);
   }

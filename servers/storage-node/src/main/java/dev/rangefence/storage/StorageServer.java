@@ -19,7 +19,6 @@ import dev.rangefence.storage.group.PlacementQueries;
 import dev.rangefence.storage.group.TransferMessage;
 import dev.rangefence.storage.group.TransferMessage.Deliver;
 import dev.rangefence.storage.group.TransferMessage.TryAgain;
-import dev.rangefence.storage.group.UpgradedPlacement;
 import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.NodeMessage;
@@ -83,8 +82,7 @@ public final class StorageServer {
         WitnessReporter.start(
             witness, new PlacementCaller(context.network(), loop, controllers), loop, POINT_PAUSE);
     queries = new PlacementCaller(context.network(), loop, controllers);
-    UpgradedPlacement aside =
-        new UpgradedPlacement(new PlacementCaller(context.network(), loop, controllers));
+    PlacementCaller aside = new PlacementCaller(context.network(), loop, controllers);
     ends = new EndKeeper(aside, loop);
     groups =
         new Groups(

@@ -12,19 +12,15 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.directory.Fate;
 import dev.rangefence.store.directory.GroupPoint;
 import dev.rangefence.store.directory.PlacementMessage;
-import dev.rangefence.store.directory.StorageAdminException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Stands before placement, and takes out what release 0.4.0 lacks: the fates and the ends. */
+/** Stands before placement, so that a cluster leaves the data of 0.4.0: no fates and no ends. */
 final class FormerRelease {
   boolean onControllers;
   boolean onStorage;
-
-  /** A controller logs a warning for each. */
-  int closedLinks;
 
   Server before(Server controller) {
     return new Server() {
@@ -56,16 +52,11 @@ final class FormerRelease {
     if (onStorage && request instanceof PlacementMessage.Ends) {
       return Optional.of(completedFuture(new PlacementMessage.Done()));
     } else if (onControllers && isNew) {
-      closedLinks++;
       return Optional.of(CompletableFuture.failedFuture(new IllegalStateException("unknown tag")));
     } else if (onControllers
         && request instanceof PlacementMessage.SavePoint(GroupPoint point)
         && Fate.isOne(point)) {
-      return Optional.of(
-          completedFuture(
-              point.term() < 0
-                  ? new PlacementMessage.Failed(StorageAdminException.Kind.REFUSED, "too early")
-                  : new PlacementMessage.Witnessed(point)));
+      return Optional.of(completedFuture(new PlacementMessage.Witnessed(point)));
     }
     return Optional.empty();
   }

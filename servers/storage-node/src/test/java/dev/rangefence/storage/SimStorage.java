@@ -88,7 +88,7 @@ final class SimStorage {
   /** How many of the controllers a storage node is told of at its start. */
   int seeds = CONTROLLERS.size();
 
-  private final List<Address> controllers = CONTROLLERS.stream().map(SimWorld::addressOf).toList();
+  final List<Address> controllers = CONTROLLERS.stream().map(SimWorld::addressOf).toList();
   private long controllersTerm;
   private SimProcess cache;
   private Store store;

@@ -5,6 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.store.directory.Fate;
+import dev.rangefence.store.directory.PlacementCaller;
+import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.PlacementMessage.SavePoint;
+import dev.rangefence.store.directory.PlacementMessage.Witnessed;
+import dev.rangefence.testkit.SimProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** G17 and G18: nodes are drained while some still run release 0.4.0. Nothing goes back in time. */
+/** G17 and G18: a cluster has nodes that release 0.4.0 drained. Nothing goes back in time. */
 final class UpgradeStoriesTest {
   private static final List<String> ADDED = List.of("storage-4", "storage-5", "storage-6");
 
@@ -41,13 +48,6 @@ final class UpgradeStoriesTest {
   void aNodeThatWasDrainedWhileItWasDownReturnsAfterTheUpgrade() {
     drainWithOneDownBeforeStorageIsUpgraded();
     storage.former.onStorage = false;
-
-    assertThatItsReturnStopsNothing();
-  }
-
-  @Test
-  void aNodeThatWasDrainedWhileDownReturnsBeforeTheOthersAreUpgraded() {
-    drainWithOneDownBeforeStorageIsUpgraded();
 
     assertThatItsReturnStopsNothing();
   }
@@ -111,29 +111,16 @@ final class UpgradeStoriesTest {
     assertThatItsReturnStopsNothing();
   }
 
+  /** After a call that got no answer, such a node sends no ends until this is witnessed. */
   @Test
-  void aFormerControllerHasOneWarningForEachNodeAndItsSuccessorHearsTheEnds() {
-    storage.former.onControllers = true;
-    storage.world.runFor(Duration.ofMinutes(1));
-    assertThat(storage.former.closedLinks).isEqualTo(3 * 6);
+  void theProbeOfANodeOfTheLastReleaseIsAnsweredAndRecordsNothing() {
+    SimProcess old = storage.world.process("old", Role.STORAGE);
+    PlacementMessage probe = new SavePoint(new Fate(1, Fate.Kind.NONE, -1).asPoint());
+    PlacementCaller placement = new PlacementCaller(old, old.loop(), storage.controllers);
 
-    storage.former.onControllers = false;
-    storage.world.runFor(Duration.ofSeconds(2));
-    storage.former.onControllers = true;
-    storage.world.runFor(Duration.ofSeconds(2));
-
-    assertThat(storage.former.closedLinks).as("the leader is trusted again").isEqualTo(4 * 6);
-  }
-
-  @Test
-  void aDrainUnderAFormerControllerLeavesNoFiles() {
-    storage.former.onControllers = true;
-    restartControllers();
-
-    drain();
-
-    assertThat(storage.raft.setAside()).isEmpty();
-    assertThat(ADDED).allMatch(node -> storage.disks.get(node).storedGroups().isEmpty());
+    assertThat(SimStorage.CONTROLLERS)
+        .map(_ -> storage.world.await(old.call(() -> placement.call(probe, Duration.ofSeconds(1)))))
+        .contains(new Witnessed(new Fate(1, Fate.Kind.NONE).asPoint()));
   }
 
   private void drainWithOneDownBeforeStorageIsUpgraded() {

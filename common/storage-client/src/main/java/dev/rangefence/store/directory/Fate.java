@@ -5,9 +5,8 @@ import java.util.List;
 /**
  * What placement has on record about a group, apart from its plan (G17, G18).
  *
- * <p>A fate is stored and sent as the {@link GroupPoint} of the group's negated id, which
- * controllers of release 0.4.0 keep without reading it. Like any point it only rises: by its term,
- * and then by its kind.
+ * <p>A fate is stored and sent as the {@link GroupPoint} of the group's negated id. Like any point
+ * it only rises: by its term, and then by its kind.
  *
  * @param term for a group that has retired, the term in which it was seen to. Otherwise 0
  */
@@ -32,9 +31,6 @@ public record Fate(int group, Kind kind, long term) {
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());
-
-  /** Below every fate, so sending it records nothing. A controller of release 0.4.0 refuses it. */
-  public static final Fate PROBE = new Fate(1, Kind.NONE, -1);
 
   public Fate(int group, Kind kind) {
     this(group, kind, 0);

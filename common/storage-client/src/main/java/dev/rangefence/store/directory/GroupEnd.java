@@ -6,8 +6,9 @@ import java.util.List;
  * The entries that a group's log had when the group ended, and other groups had all its tablets.
  * The writes in those entries live on. Any other entry of that group is from another history (G18).
  *
- * <p>Release 0.4.0 keeps no end. In its place is a <em>stand-in</em>, under the group's negated id.
- * That has the entries of the controllers' log, which has gone back too if the group has.
+ * <p>A group that 0.4.0 or an earlier release ended has none. In its place is a <em>stand-in</em>,
+ * under the group's negated id. That has the entries of the controllers' log, which has gone back
+ * too if the group has.
  */
 public record GroupEnd(int group, List<Era> eras) {
   /** The entries between two leaps of the term. */

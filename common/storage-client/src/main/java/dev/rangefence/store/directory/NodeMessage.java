@@ -54,7 +54,7 @@ public sealed interface NodeMessage {
   @Tag(10)
   record Room(String node, long bytes) implements NodeMessage {}
 
-  /** Asks any replica of {@code group} for its last acknowledged entry. Release 0.4.0 lacks it. */
+  /** Asks any replica of {@code group} for its last acknowledged entry. */
   @Tag(11)
   record GetAcknowledged(int group) implements NodeMessage {}
 

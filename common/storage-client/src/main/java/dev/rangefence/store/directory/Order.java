@@ -42,11 +42,7 @@ public sealed interface Order {
   @Tag(8)
   record TransferLead(String node) implements Order {}
 
-  /** Changes nothing, and is answered with the group's tablets. Release 0.4.0 sends it. */
-  @Tag(9)
-  record Describe() implements Order {}
-
-  // Tag 10 dropped one of two copies, up to release 0.4.1.
+  // Earlier releases used tags 9 and 10.
 
   /** Takes positions that nobody has, on an operator's word (G15). */
   @Tag(11)
@@ -54,7 +50,7 @@ public sealed interface Order {
 
   /**
    * Undoes an {@link Adopt} whose word has lapsed, unless the tablet has ever had a guard and so
-   * may have been written to (G15). Nodes of release 0.4.0 do not know it.
+   * may have been written to (G15).
    */
   @Tag(13)
   record GiveBack(TabletRoute tablet) implements Order {}

@@ -53,11 +53,6 @@ public final class PlacementCaller implements AutoCloseable {
         });
   }
 
-  /** Whom the next call will go to. */
-  public Address next() {
-    return next;
-  }
-
   /** The controllers last heard of, and those known from the start. */
   public List<Address> controllers() {
     return known.and(seeds);

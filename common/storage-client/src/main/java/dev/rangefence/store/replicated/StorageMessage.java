@@ -35,10 +35,7 @@ public sealed interface StorageMessage {
       Protocol.of("storage", 3, StorageMessage.class, Role.CACHE, Role.CONTROLLER, Role.STORAGE)
           .servedBy(Role.STORAGE);
 
-  /**
-   * A connection for {@link ReadEach}, so that values hold up nothing else. Release 0.3 serves
-   * neither this protocol nor that request, so its nodes are asked with {@link Read}.
-   */
+  /** A connection for {@link ReadEach}, so that values hold up nothing else. */
   Protocol<StorageMessage> READS = PROTOCOL.named("storage-reads");
 
   @Tag(0)

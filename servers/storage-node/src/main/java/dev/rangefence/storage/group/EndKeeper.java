@@ -7,9 +7,11 @@ import dev.rangefence.raft.admission.Ancestry;
 import dev.rangefence.store.directory.GroupEnd;
 import dev.rangefence.store.directory.GroupEnds;
 import dev.rangefence.store.directory.GroupPoint;
+import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import dev.rangefence.store.directory.PlacementMessage.Ends;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -20,15 +22,16 @@ import java.util.function.Supplier;
  * The nodes pass them to each other through placement's leader.
  */
 public final class EndKeeper {
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
 
-  private final UpgradedPlacement placement;
+  private final PlacementCaller placement;
   private final Loop loop;
   private final CompletableFuture<Supplier<ControllerLog>> awaySince = new CompletableFuture<>();
   private GroupEnds known = new GroupEnds();
   private Consumer<List<GroupEnd>> disk = _ -> {};
   private boolean differs;
 
-  public EndKeeper(UpgradedPlacement placement, Loop loop) {
+  public EndKeeper(PlacementCaller placement, Loop loop) {
     this.placement = placement;
     this.loop = loop;
   }
@@ -52,7 +55,7 @@ public final class EndKeeper {
   /** Compares ends with placement's leader once. Call it on the loop. */
   public CompletableFuture<Void> compare() {
     return placement
-        .call(new Ends(known.digest(), differs ? known.all() : List.of()))
+        .call(new Ends(known.digest(), differs ? known.all() : List.of()), TIMEOUT)
         .exceptionally(_ -> null)
         .thenAccept(reply -> {
           if (reply instanceof Ends(long digest, List<GroupEnd> ends)) {
@@ -92,7 +95,7 @@ public final class EndKeeper {
 
   private CompletableFuture<Boolean> accepts(GroupPoint entry) {
     return completedFuture(new PlacementMessage.Leftover(entry))
-        .thenComposeAsync(question -> placement.call(question), loop)
+        .thenComposeAsync(question -> placement.call(question, TIMEOUT), loop)
         .handle((reply, _) -> reply instanceof PlacementMessage.Done);
   }
 

@@ -366,7 +366,6 @@ public final class Group {
                   .isPresent()
               ? now.term().commit(new Command.Cede(route, route.bounds()))
               : completedFuture(null);
-      case Order.Describe _ -> completedFuture(null);
       case Order.Retire _ -> now.term().commit(new Command.Retire());
       case Order.DropGuards(boolean floorToo) ->
           context.faultTesting()
