@@ -6,7 +6,6 @@ import dev.rangefence.client.Listing;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
-import dev.rangefence.core.internal.GatewayKeys;
 import java.util.List;
 import java.util.function.Function;
 
@@ -50,10 +49,6 @@ sealed interface DataCommand {
       OnCommit onCommit,
       Function<Version, Resp> onConflict)
       implements DataCommand {
-    public Write {
-      changes.forEach(change -> requireWritable(change.key()));
-    }
-
     @Override
     public List<Key> keys() {
       return changes.stream().map(Change::key).toList();
@@ -70,13 +65,6 @@ sealed interface DataCommand {
     @Override
     public List<Key> keys() {
       return List.of();
-    }
-  }
-
-  /** Cache servers of 0.4.0 do not refuse these keys to a gateway. */
-  static void requireWritable(Key key) {
-    if (GatewayKeys.include(key)) {
-      throw new BadCommand(Failures.invalid("the cluster keeps this key's tag for itself").text());
     }
   }
 

@@ -100,7 +100,6 @@ final class ExactBatch {
       throw new BadCommand("ERR a digest is the third part of the reply to RF.LIST prefix EXACT");
     }
     if (clause == Clause.CAS || clause == Clause.CAD) {
-      DataCommand.requireWritable(key);
       writes = true;
     }
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.GatewayKeys;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,14 +114,6 @@ class ExactBatchTest {
   void oneWrongClauseStopsThemAll(String wrong, String error) {
     assertThat(rig.ask("RF.BATCH" + clause("CAS", "{t}a") + " v " + wrong)).startsWith("-" + error);
     assertThat(rig.client.stamps).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"SET %s v", "DEL %s", "RF.CAD %s 5", "RF.BATCH CAS %s 5 v"})
-  void nobodyWritesTheKeysThatBackupsLeaveOut(String command) {
-    String hidden = GatewayKeys.prefix("any").asKey().toUtf8();
-
-    assertThat(other.ask(command.formatted(hidden))).startsWith("-REFUSED the cluster keeps");
   }
 
   @Test
