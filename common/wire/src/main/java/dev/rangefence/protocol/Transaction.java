@@ -9,6 +9,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
+import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Compression;
@@ -82,13 +83,18 @@ public record Transaction(
     return new Transaction(keyChecks, prefixChecks, reformed, reportsRemovals);
   }
 
-  public boolean hasCompressedValue() {
-    for (Change change : changes) {
-      if (change.value() != null && Compression.isCompressed(change.value())) {
-        return true;
+  /** Whether it has a compressed value that no reader could expand. */
+  public boolean hasDamagedValue() {
+    try {
+      for (Change change : changes) {
+        if (change.value() != null && Compression.isCompressed(change.value())) {
+          Compression.expand(change.value());
+        }
       }
+      return false;
+    } catch (MalformedException damaged) {
+      return true;
     }
-    return false;
   }
 
   /** Writes the optional field (see {@link OpenEndedCodec}) with each prefix check's digest. */

@@ -70,12 +70,11 @@ class CompressedValuesTest extends Story {
   }
 
   @Test
-  void storageGetsNoCompressedValueUntilTheUpgradeHasEnded() {
+  void valuesStayCompressedInAClusterThatHasForgottenItsVersion() {
     a.owner().clusterVersion = ClusterVersion.V0_3;
     committed(client.write(Transaction.of(KEY, COMPRESSED)));
 
-    assertThat(Compression.stored(storage.peek(KEY).value()))
-        .isEqualTo(Bytes.utf8(TEXT).toByteArray());
+    assertThat(Compression.isCompressed(storage.peek(KEY).value())).isTrue();
   }
 
   @Test

@@ -18,7 +18,6 @@ import dev.rangefence.cache.keys.listings.Listings;
 import dev.rangefence.cache.keys.listings.ReadyPage;
 import dev.rangefence.cache.keys.reads.KeySet;
 import dev.rangefence.cache.keys.writes.Presence;
-import dev.rangefence.cache.keys.writes.StorableWrites;
 import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
@@ -259,11 +258,10 @@ public final class Shards {
     long nowNanos = shared.clock().nanos();
     Runnable begin =
         () -> {
-          Request.Write storable = StorableWrites.of(write, shared.ownership().clusterVersion());
-          if (storable == null) {
+          if (transaction.hasDamagedValue()) {
             counted.accept(refusal(Refusal.DAMAGED));
           } else {
-            shard.writes().accept(storable, byLoader, client, nowNanos, counted);
+            shard.writes().accept(write, byLoader, client, nowNanos, counted);
           }
         };
     long rankNanos = writeGate.rankNanos(sender, bytes, nowNanos);
