@@ -29,16 +29,15 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   @Tag(2)
   record Version2(Image image, Instance database, WitnessState witnessState) implements Stored {}
 
-  /** Written only while there are doubts, or a drained server has lost its lease. */
+  /** Formats 1 to 4 are only read, or are parts of later ones. */
   @Tag(3)
   record Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained)
       implements Stored {}
 
-  /** Written only while the cluster is closed, which is all that it adds. */
+  /** That of a closed cluster. */
   @Tag(4)
   record Version4(Version3 rest) implements Stored {}
 
-  /** Written once the cluster's version is above 0.3. */
   @Tag(5)
   record Version5(Version3 rest, boolean closed, ClusterVersion version) implements Stored {}
 
@@ -51,7 +50,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   record Version7(Version5 rest, boolean fronts, List<CommitLevel> endedAdmissions)
       implements Stored {}
 
-  /** A snapshot's second file, which 0.4.0 neither writes nor reads. */
+  /** A snapshot's second file, which those from before 0.4.1 lack. */
   sealed interface Annex {}
 
   /**
@@ -110,16 +109,13 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   public SnapshotWriter snapshot() {
     Version2 rest = new Version2(state.image(), state.database(), state.witnessState());
     Version3 whole = new Version3(rest, state.doubts().image(), state.drainedProcesses());
-    Stored plain = state.doubts().isEmpty() && state.drainedProcesses().isEmpty() ? rest : whole;
-    Stored old = state.closed() ? new Version4(whole) : plain;
     Version5 versioned = new Version5(whole, state.closed(), state.version());
     Stored ofV04 = state.fronts() ? new Version6(versioned) : versioned;
     List<CommitLevel> ended = state.endedAdmissions().levels();
-    Stored current =
+    Stored stored =
         ended.isEmpty() || state.version().compareTo(ClusterVersion.V0_5) < 0
             ? ofV04
             : new Version7(versioned, state.fronts(), ended);
-    Stored stored = state.version() == ClusterVersion.V0_3 ? old : current;
     ServerNotes.Image notes = state.notes().image();
     return folder -> {
       byte[] bytes = STORED.encode(stored);

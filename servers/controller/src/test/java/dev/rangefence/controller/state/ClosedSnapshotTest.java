@@ -3,11 +3,17 @@ package dev.rangefence.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatException;
 
+import dev.rangefence.controller.state.ControllerMachine.Stored;
+import dev.rangefence.controller.state.ControllerMachine.Version2;
+import dev.rangefence.controller.state.ControllerMachine.Version3;
+import dev.rangefence.controller.state.ControllerMachine.Version4;
+import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.link.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +64,27 @@ final class ClosedSnapshotTest implements ControllerMachine.Observer {
     Files.write(file, closed);
 
     assertThatException().isThrownBy(() -> machine.restore(folder));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void aSnapshotFromBeforeClustersHadVersionsIsRead(int format, @TempDir Path folder)
+      throws IOException {
+    ControllerMachine machine = new ControllerMachine(this);
+    ControllerState old = machine.state();
+    old.apply(new Command.SetSharder(true));
+    Version2 two = new Version2(old.image(), old.database(), old.witnessState());
+    Version3 three = new Version3(two, old.doubts().image(), old.drainedProcesses());
+    Stored stored = List.of(two, three, new Version4(three)).get(format - 2);
+    Files.write(folder.resolve("ledger"), Codec.of(Stored.class).encode(stored));
+
+    machine.restore(folder);
+
+    assertThat(machine.state().image())
+        .isEqualTo(old.image())
+        .isNotEqualTo(ControllerState.Image.EMPTY);
+    assertThat(machine.state().closed()).isEqualTo(format == 4);
+    assertThat(machine.state().version()).isEqualTo(ClusterVersion.V0_3);
   }
 
   @Override
