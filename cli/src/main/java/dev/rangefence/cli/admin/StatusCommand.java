@@ -6,6 +6,7 @@ import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.NodeState;
+import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.control.admin.AdminMessage.NotCreated;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.ExpiredServer;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -148,31 +148,11 @@ public final class StatusCommand extends TargetedCommand {
 
   private void askControllers() {
     try {
-      control = target.admin().withTimeout(PATIENCE).status().join();
-      // Controllers of earlier releases do not know this request.
-      expired =
-          target
-              .admin()
-              .withTimeout(Duration.ofSeconds(1))
-              .expiredServers()
-              .exceptionally(_ -> List.of())
-              .join();
-      closed =
-          target
-              .admin()
-              .withTimeout(Duration.ofSeconds(1))
-              .isClosed()
-              .exceptionally(_ -> false)
-              .join();
-      clusterVersion =
-          target
-              .admin()
-              .withTimeout(Duration.ofSeconds(1))
-              .clusterVersion()
-              .handle((version, _) -> Optional.ofNullable(version))
-              .join()
-              .map(ClusterVersion::label)
-              .orElse(null);
+      AdminClient admin = target.admin().withTimeout(PATIENCE);
+      control = admin.status().join();
+      expired = admin.expiredServers().join();
+      closed = admin.isClosed().join();
+      clusterVersion = admin.clusterVersion().join().label();
       storage =
           target.storage().overview().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
     } catch (CompletionException e) {

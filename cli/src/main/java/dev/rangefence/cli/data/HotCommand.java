@@ -85,7 +85,7 @@ public final class HotCommand extends TargetedCommand {
       } else if (reply instanceof Reply.Refused refused && refused.why() == Refusal.FORBIDDEN) {
         throw new CommandFailure(Exit.REFUSED, "only a user who may read every key sees hot keys");
       }
-      why = "it runs an earlier release";
+      why = "it answered " + reply;
     } catch (CompletionException e) {
       why = ClusterAccess.messageOf(e);
     }
