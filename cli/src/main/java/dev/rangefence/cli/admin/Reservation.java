@@ -76,6 +76,7 @@ final class Reservation {
 
   private static void check(Target target) {
     ClosedCluster.refuse(target.admin());
+    // The controllers would refuse only once the database has been changed.
     if (!target.admin().clusterVersion().join().isAtLeast(ClusterVersion.V0_4)) {
       throw new CommandFailure(Exit.REFUSED, "run 'rangefence finish-upgrade' first");
     }

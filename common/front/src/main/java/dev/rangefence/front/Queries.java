@@ -42,7 +42,7 @@ final class Queries {
     /** Moves on to the next statement's result. */
     static Probe read(PreparedStatement executed) throws SQLException {
       ResultSet row = Session.onlyRow(executed);
-      // The probe of 0.4.0 has one column, and nothing is kept by its word.
+      // In schemas that 0.4.0 made the probe has one column, and nothing is kept by its word.
       Probe probe =
           row.getMetaData().getColumnCount() == 1
               ? NONE

@@ -20,7 +20,7 @@ final class Relay implements AutoCloseable {
   private static final Logger LOG = Log.named(Relay.class.getName());
   private static final long PAUSE_MILLIS = 250;
 
-  /** Once no server of 0.4.0 relays, its writers would wait for a relay in vain. */
+  /** Nobody relays for schemas that 0.4.0 made, so their writers would wait in vain. */
   private static final String CLOSE_OUTDATED =
       """
       do $$ begin

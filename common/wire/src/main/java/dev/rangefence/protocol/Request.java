@@ -242,8 +242,8 @@ public sealed interface Request extends CacheMessage {
   }
 
   /**
-   * A {@link ReadTogether} of more keys. A server of 0.4.0 refuses this, where it would close the
-   * link for a longer one of those.
+   * A {@link ReadTogether} of more keys. Clients of 0.4.1 send both, and its servers close the link
+   * for a longer one of those.
    */
   @Tag(51)
   record ReadManyTogether(@AtMost(Fronted.MAX_KEYS_TOGETHER) List<Key> keys) implements Request {}

@@ -181,7 +181,7 @@ public final class AdminClient implements AutoCloseable {
         .thenApply(AdminMessage.Closed::on);
   }
 
-  /** Which formats the cluster uses (I10). Controllers of release 0.3 do not answer this. */
+  /** Which formats the cluster uses (I10). */
   public CompletableFuture<ClusterVersion> clusterVersion() {
     return askForVersion(new AdminMessage.AskVersion());
   }

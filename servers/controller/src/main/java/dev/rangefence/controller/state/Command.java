@@ -78,8 +78,8 @@ public sealed interface Command {
   @Tag(10)
   record Drain(long lease, boolean drained) implements Command {
     /**
-     * Notes that a lease is barred, or no longer (L8). It is a drain of the negated id, which
-     * controllers of 0.4.0 pass over, where a command that they do not know would stop them.
+     * Notes that a lease is barred, or no longer (L8). It is a drain of the negated id, as in the
+     * logs of 0.4.1.
      */
     public static Drain bar(long lease, boolean barred) {
       return new Drain(-lease, barred);

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 
 /**
  * What the controllers remember of cache servers beside their leases. No command's outcome depends
- * on it, so replicas may differ here, and those of 0.4.0 keep none of it.
+ * on it, so replicas may differ here, and snapshots from before 0.4.1 have none of it.
  */
 public final class ServerNotes {
   /** A lease that ran out, and when a controller applied that. */

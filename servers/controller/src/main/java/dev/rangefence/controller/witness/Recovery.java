@@ -132,7 +132,7 @@ final class Recovery implements GuardInstaller.Listener {
     });
   }
 
-  /** A server of release 0.3 must get no lease, since it would find no fronted row. */
+  /** Restores the reservation of {@code sql/} from the mark that {@code front add} has stored. */
   private CompletableFuture<?> noteFronting() {
     return store
         .read(Fronted.RESERVATION)

@@ -465,7 +465,7 @@ public final class StorageWitness {
   }
 
   /**
-   * The previous release installed a move's token before it issued it. Storage that it left in that
+   * An earlier release installed a move's token before it issued it. Storage that it left in that
    * step is one token ahead of sound controllers, and must open without an operator. That move may
    * also have been recorded, served and forgotten, so only a rebuild is safe.
    */
