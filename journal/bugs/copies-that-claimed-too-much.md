@@ -24,4 +24,17 @@ The gateway now makes a board only on a listed local file system. A list of netw
 After `AUTH` as another user, Node's copies still answered with the first user's keys. The gateway now ends all subleases at such a change, and again when that connection closes, since the client comes back as its first user (`RevocationTest`).
 The review proposed doing so only if the connection had had a sublease. That misses copies from an earlier connection of the same client.
 
-**Still open:** the gateway cannot tell that a new connection with another user belongs to the same pool (`test_copies.py`). The cure would be for the client to drop its copies when its login changes.
+That left a pool that connects again as another user, as a credential provider can make it. The gateway cannot tell that the new connection belongs to the same pool, so the client must. Each leased reply now names its user.
+
+| Option | Verdict |
+|---|---|
+| Keep no copies if there is a provider | **Chosen for Python**, where copies also count only while the pool's settings name the reply's user. It cannot work in Node: node-redis turns every login into a provider |
+| Ask the provider at each read | It may call a vault, or be asynchronous |
+| Drop the copies whenever a connection opens or closes | A pool of node-redis opens and closes some at every burst, and each drop would cause the next burst |
+| Drop them when a reply names another user | Not enough by itself: they answer for up to a second before the next reply, and a denial names nobody |
+| That, and count them only while the socket of the latest reply is open | **Chosen for Node.** Until then that socket could have answered the read as the same user. A closed socket costs one read from the gateway |
+
+We first added the user to the reply of `RF.READ.LEASED`, which broke the libraries of earlier builds. The commands now end in `.SUBLET`. An earlier library or gateway meets an unknown command, and so reads without copies, as with 0.4.1.
+
+The price is that a Python pool whose provider only rotates a secret has no copies. Setting `password` in the pool's `connection_kwargs` keeps them.
+`test_copies.py` and `copies.test.ts` check both rules. The model of the board has no users, and its argument about freshness is unchanged.

@@ -1,8 +1,8 @@
 import { answerOf, type Key, toBytes, type Version } from "./answers.js";
 import type { Batch, Condition } from "./batch.js";
-import { Copies, DEFAULT_MEMORY } from "./copies.js";
+import { Copies, DEFAULT_MEMORY, type Send } from "./copies.js";
 import { ConflictError, ReadError } from "./errors.js";
-import { detailsOf, exchange, type Redis, Watchdog } from "./exchange.js";
+import { detailsOf, exchange, type Redis, type Replied, Watchdog } from "./exchange.js";
 import { type Answers, type Clause, distinct, Reader, wordsOf } from "./reader.js";
 import { CLAUSES_IN_A_COMMAND, readInSteps } from "./snapshot.js";
 
@@ -48,7 +48,7 @@ export class Client extends Reader {
    */
   snapshot<T>(reader: (view: Reader) => Promise<T>): Promise<T> {
     const deadline = performance.now() + this.#timeout;
-    const send = (words: Key[]): Promise<unknown> => this.#read(words, deadline - performance.now());
+    const send: Send = (words) => this.#read(words, deadline - performance.now());
     return readInSteps(this.#copies, send, reader);
   }
 
@@ -82,14 +82,14 @@ export class Client extends Reader {
     if (asked.length === 0) {
       return new Map();
     }
-    const send = (words: Key[]): Promise<unknown> => this.#read(words, this.#timeout);
+    const send: Send = (words) => this.#read(words, this.#timeout);
     const { reply, keep } = await this.#copies.ask(send, "RF.READ", wordsOf(asked));
     const answers = asked.map((clause, i) => answerOf(clause, (reply as unknown[])[i]));
     keep(asked, answers);
     return new Map(asked.map(({ id }, i) => [id, answers[i]]));
   }
 
-  async #read(words: Key[], timeout: number): Promise<unknown[]> {
+  async #read(words: Key[], timeout: number): Promise<Replied> {
     if (timeout <= 0) {
       throw new ReadError("the snapshot's time is up", { reason: "timeout" });
     }
@@ -97,7 +97,7 @@ export class Client extends Reader {
     if ("cause" in result) {
       throw new ReadError(result.cause.message, detailsOf(result.cause));
     }
-    return result.reply as unknown[];
+    return result;
   }
 
   async #write(words: Key[]): Promise<string> {

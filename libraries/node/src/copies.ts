@@ -1,6 +1,7 @@
 import type { Answer, Key } from "./answers.js";
 import { Board, type Term, wordOf } from "./board.js";
 import { ReadError } from "./errors.js";
+import type { Replied } from "./exchange.js";
 import { type Answers, type Clause, clauseOf } from "./reader.js";
 
 export const DEFAULT_MEMORY = 32 << 20;
@@ -12,12 +13,21 @@ const COPY_BYTES = 600;
 const LISTED_KEY_BYTES = 200;
 const RECALL_BYTES = 50;
 
-export type Send = (words: Key[]) => Promise<unknown>;
+export type Send = (words: Key[]) => Promise<Replied>;
 
 /** A read's reply, and what takes the answers to its clauses to keep copies of them. */
 interface Asked {
   readonly reply: unknown;
   readonly keep: (clauses: Clause[], answers: Answer[]) => void;
+}
+
+/** What a reply says about its subleases, and how it came. */
+interface Offer {
+  readonly name: string;
+  readonly table: Buffer;
+  readonly user: string;
+  readonly sent: Times;
+  readonly isStillLoggedIn: () => boolean;
 }
 
 interface Copy {
@@ -37,7 +47,7 @@ function now(): Times {
   return { monotonic: performance.now(), wall: Date.now() };
 }
 
-/** The copies under one board. The oldest leave first. */
+/** The copies under one board, of one user. The oldest leave first. */
 class Shelf {
   readonly held = new Map<string, Copy>();
 
@@ -47,12 +57,18 @@ class Shelf {
   /** The gateway's clocks at some time after that. */
   theirs: Times = this.sent;
 
+  /** Whether that command's connection would still answer as this user. */
+  isStillLoggedIn = (): boolean => false;
+
   #size = 0;
 
   /** A new iterator would first pass all the gaps that deleted entries have left. */
   #oldest: Iterator<string> | undefined;
 
-  constructor(readonly board: Board) {}
+  constructor(
+    readonly board: Board,
+    readonly user: string,
+  ) {}
 
   put(id: string, copy: Copy, limit: number): void {
     this.drop(id);
@@ -113,7 +129,7 @@ export class Copies {
   #uses = 0;
   #retryAt = 0;
 
-  /** The clients of one pool, and so of one user, share them. */
+  /** The clients of one pool share them. */
   static of(redis: object, memory: number): Copies {
     if (!(memory >= 0)) {
       throw new RangeError("copyMemory must be a number of bytes, or 0 for no copies");
@@ -132,7 +148,7 @@ export class Copies {
 
   sight(mark: number): Sight | null {
     const shelf = this.#shelf;
-    if (shelf === null) {
+    if (shelf === null || !shelf.isStillLoggedIn()) {
       return null;
     }
     const monotonic = performance.now() - shelf.sent.monotonic;
@@ -176,10 +192,11 @@ export class Copies {
       const uses = String(Math.min(this.#uses, 1_000_000));
       this.#uses = 0;
       try {
-        const leased = await send([`${verb}.LEASED`, uses, ...words]);
-        const [reply, name, table] = leased as [unknown, Buffer | null, Buffer];
+        const { reply: leased, isStillLoggedIn } = await send([`${verb}.SUBLET`, uses, ...words]);
+        const [reply, name, table, user] = leased as [unknown, Buffer | null, Buffer, Buffer];
+        const offer = name && { name: String(name), table, user: String(user), sent, isStillLoggedIn };
         const keep: Asked["keep"] = (clauses, answers) =>
-          name ? this.#keep(String(name), table, sent, clauses, answers) : this.#doWithout();
+          offer ? this.#keep(offer, clauses, answers) : this.#doWithout();
         return { reply, keep };
       } catch (error) {
         if (!(error instanceof ReadError && error.message.startsWith("ERR unknown command"))) {
@@ -188,7 +205,7 @@ export class Copies {
         this.#doWithout(); // A gateway of 0.4.1.
       }
     }
-    return { reply: await send([verb, ...words]), keep() {} };
+    return { reply: (await send([verb, ...words])).reply, keep() {} };
   }
 
   #doWithout(): void {
@@ -197,13 +214,15 @@ export class Copies {
     this.#retryAt = performance.now() + RETRY_MILLIS;
   }
 
-  #keep(name: string, table: Buffer, sent: Times, clauses: Clause[], answers: Answer[]): void {
+  #keep(offer: Offer, clauses: Clause[], answers: Answer[]): void {
+    const { table } = offer;
     const position = wordOf(table, 0);
-    const shelf = this.#shelfFor(name, position);
+    const shelf = this.#shelfFor(offer, position);
     if (shelf === null || position < shelf.board.start || !shelf.board.catchUp()) {
       return;
     }
-    shelf.sent = sent;
+    shelf.sent = offer.sent;
+    shelf.isStillLoggedIn = offer.isStillLoggedIn;
     shelf.theirs = {
       monotonic: wordOf(table, 1) + ROUNDING_MILLIS,
       wall: wordOf(table, 2) + ROUNDING_MILLIS,
@@ -223,9 +242,9 @@ export class Copies {
     }
   }
 
-  #shelfFor(name: string, position: number): Shelf | null {
+  #shelfFor({ name, user }: Offer, position: number): Shelf | null {
     const board = this.#shelf?.board;
-    if (board?.name === name) {
+    if (board?.name === name && this.#shelf?.user === user) {
       board.catchUp();
       if (!board.ended && RECALL_BYTES * board.recalled.size <= this.memory / 4) {
         return this.#shelf;
@@ -233,7 +252,7 @@ export class Copies {
     }
     board?.end();
     try {
-      this.#shelf = new Shelf(new Board(name, position));
+      this.#shelf = new Shelf(new Board(name, position), user);
     } catch {
       this.#doWithout();
     }

@@ -30,8 +30,15 @@ export interface Pool {
 /** A client or a pool of node-redis. */
 export type Redis = Connection | Pool;
 
+export interface Replied {
+  readonly reply: unknown;
+
+  /** False once the socket that brought the reply has gone. The next may be another user's. */
+  readonly isStillLoggedIn: () => boolean;
+}
+
 /** A command's own reply, or else why there is none, and what that means for a write. */
-type Result = { reply: unknown } | { cause: Error; outcome: typeof WriteError };
+type Result = Replied | { cause: Error; outcome: typeof WriteError };
 
 const AS_BYTES = { [RESP_TYPES.BLOB_STRING]: Buffer };
 
@@ -81,7 +88,10 @@ async function ask(connection: Connection, words: Key[], timeout: number): Promi
   }
   try {
     const options = { typeMapping: AS_BYTES, timeout: Math.ceil(timeout), rejectInFlight: true };
-    return { reply: await connection.sendCommand(words, options) };
+    const reply = await connection.sendCommand(words, options);
+    const watchdog = Watchdog.of(connection);
+    const { changes } = watchdog;
+    return { reply, isStillLoggedIn: () => connection.isReady && watchdog.changes === changes };
   } catch (cause) {
     return { cause: cause as Error, outcome: outcomeOf(cause, connection) };
   }
@@ -123,6 +133,7 @@ function isLoggedOut(cause: unknown): boolean {
 export class Watchdog {
   static readonly #all = new WeakMap<Connection, Watchdog>();
   replies = 0;
+  changes = 0;
   #inHandshake = false;
   #probing = false;
   #onSlowHandshake: (() => void) | undefined;
@@ -135,6 +146,7 @@ export class Watchdog {
   private constructor(readonly connection: Connection) {
     for (const event of ["connect", "ready", "end", errorMonitor]) {
       connection.on(event, () => {
+        this.changes++;
         this.#inHandshake = event === "connect";
         clearTimeout(this.#handshakeLimit);
         if (this.#inHandshake && this.#onSlowHandshake) {

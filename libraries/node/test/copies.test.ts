@@ -1,5 +1,6 @@
 /** Copies count only while the board says so. Most tests script the gateway, its file and time. */
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { EventEmitter } from "node:events";
 import * as fs from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -24,9 +25,8 @@ function notice(number: number, kind = ALL_ENDED, subject = 0, until = [0, 0]): 
 const FIRST_LAP = Buffer.concat(Array.from({ length: NOTICES }, (_, number) => notice(number)));
 
 /** It sublets every key under one term. Its monotonic clock is a day ahead of the reader's. */
-class Gateway {
+class Gateway extends EventEmitter {
   readonly isOpen = true;
-  readonly isReady = true;
   readonly values = new Map(["a", "b", "c"].map((key) => [key, "old"]));
   readonly commands: string[][] = [];
   readonly tickets = new Map<string, number>();
@@ -34,6 +34,8 @@ class Gateway {
   readonly name: string;
   readonly file: number;
   inTransit = (): unknown => null;
+  isReady = true;
+  user = "ana";
   knowsLeases = true;
   position = NOTICES;
   serial = 1;
@@ -41,6 +43,7 @@ class Gateway {
   wall = 0;
 
   constructor(t: TestContext) {
+    super();
     const folder = fs.mkdtempSync(join(tmpdir(), "board"));
     t.after(() => fs.rmSync(folder, { recursive: true }));
     this.path = join(folder, "board");
@@ -52,7 +55,6 @@ class Gateway {
     t.mock.method(Date, "now", () => this.wall);
   }
 
-  on(): void {}
   destroy(): void {}
   async connect(): Promise<void> {}
 
@@ -104,7 +106,7 @@ class Gateway {
     const happens = this.inTransit;
     this.inTransit = () => null;
     await happens();
-    return leased ? [reply, Buffer.from(this.name), table] : reply;
+    return leased ? [reply, Buffer.from(this.name), table, Buffer.from(this.user)] : reply;
   }
 }
 
@@ -120,6 +122,24 @@ async function holding(t: TestContext): Promise<[Gateway, Client]> {
   equal(gateway.commands.length, 1);
   return [gateway, client];
 }
+
+test("a client that connects again keeps its copies only as the same user", async (t) => {
+  const [gateway, client] = await holding(t);
+  const asks = async (key: string): Promise<boolean> => {
+    const before = gateway.commands.length;
+    await client.get(key);
+    return gateway.commands.length > before;
+  };
+  gateway.emit("connect");
+  deepEqual([await asks("b"), await asks("a")], [true, false]);
+
+  gateway.user = "bob";
+  gateway.emit("connect");
+  deepEqual([await asks("b"), await asks("b"), await asks("a")], [true, false, true]);
+
+  gateway.isReady = false;
+  ok(await asks("a"));
+});
 
 test("real copies answer until a write recalls them, and no caller can change them", async (t) => {
   const redis = await createClient({ url: process.env.GATEWAY_URL }).connect();

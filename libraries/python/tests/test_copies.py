@@ -1,5 +1,6 @@
 """Copies count only while the board says so. Most tests script the gateway, its file and time."""
 
+import asyncio
 import os
 import shutil
 import struct
@@ -10,6 +11,7 @@ from pathlib import Path
 from zlib import crc32
 
 import pytest
+import rangefence.asyncio
 import redis
 from conftest import Relay
 from rangefence import Client, ConflictError, Reader, ReadError
@@ -32,6 +34,7 @@ class Gateway:
 
     def __init__(self, folder: Path) -> None:
         self.monotonic = self.wall = 0
+        self.user = b""
         self.values: dict[bytes, bytes] = {}
         self.commands: list[list[bytes]] = []
         self.in_transit: Callable[[], object] = lambda: None
@@ -83,7 +86,7 @@ class Gateway:
         for index, key in enumerate(keys):
             ticket = self.tickets.setdefault(key, next(self.serials))
             table += struct.pack("<5q", index, ticket, 1, *self.clocks(500))
-        reply = [reply, self.name, table] if leased else reply
+        reply = [reply, self.name, table, self.user] if leased else reply
         happens, self.in_transit = self.in_transit, lambda: None
         happens()
         return reply
@@ -107,7 +110,6 @@ def holder(gateway: Gateway) -> Client:
     return client
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no reply names the user")
 def test_a_pool_that_connects_again_as_another_user_loses_its_copies(gateway: Gateway) -> None:
     login = redis.UsernamePasswordCredentialProvider("ana", "secret")
     pool = redis.ConnectionPool(credential_provider=login)
@@ -117,6 +119,50 @@ def test_a_pool_that_connects_again_as_another_user_loses_its_copies(gateway: Ga
     pool.disconnect()
     client.get("a")
     assert len(gateway.commands) == 2
+
+
+def test_copies_count_only_while_the_settings_name_their_user(gateway: Gateway) -> None:
+    pool = redis.ConnectionPool(username="ana", password="secret")
+    client = Client(redis.Redis(connection_pool=pool))
+
+    def asks(key: str) -> bool:
+        before = len(gateway.commands)
+        client.get(key)
+        return len(gateway.commands) > before
+
+    gateway.user = b"ana"
+    assert [asks("a"), asks("a")] == [True, False]
+    pool.connection_kwargs["password"] = "rotated"
+    assert not asks("a")
+    pool.connection_kwargs["username"], gateway.user = "bob", b"bob"
+    assert [asks("b"), asks("b"), asks("a")] == [True, False, True]
+    pool.connection_kwargs["username"] = "ana"
+    assert [asks("a"), asks("a")] == [True, True]  # Bob's connection is still open.
+
+
+@pytest.mark.parametrize(
+    "login",
+    [
+        {"credential_provider": redis.UsernamePasswordCredentialProvider("ana", "secret")},
+        {"username": "ana", "redis_connect_func": print},
+    ],
+)
+def test_asyncio_keeps_no_copies_if_code_chooses_the_user(
+    gateway: Gateway, monkeypatch: pytest.MonkeyPatch, login: dict
+) -> None:
+    async def exchange(*arguments: list[bytes], writes: bool) -> object:
+        return gateway.exchange(*arguments, writes=writes)
+
+    async def read_twice() -> None:
+        pool = redis.asyncio.ConnectionPool(**login)
+        client = rangefence.asyncio.Client(redis.asyncio.Redis(connection_pool=pool))
+        await client.get("a")
+        await client.get("a")
+
+    monkeypatch.setattr("rangefence.asyncio._client.exchange", exchange)
+    gateway.user = b"ana"
+    asyncio.run(read_twice())
+    assert gateway.commands == [[b"RF.READ", b"GET", b"a"]] * 2
 
 
 def test_real_copies_answer_until_a_write_recalls_them(
@@ -241,8 +287,8 @@ def test_a_gateway_of_the_last_release_is_asked_plainly(
     gateway: Gateway, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def exchange(link: object, command: list[bytes], *, writes: bool) -> object:
-        if command[0].endswith(b".LEASED"):
-            raise ReadError("unknown command 'RF.STEP.LEASED', not supported", "invalid")
+        if command[0].endswith(b".SUBLET"):
+            raise ReadError("unknown command 'RF.STEP.SUBLET', not supported", "invalid")
         return gateway.exchange(link, command, writes=writes)
 
     monkeypatch.setattr("rangefence._client.exchange", exchange)
@@ -335,4 +381,4 @@ def test_text_and_bytes_name_the_same_copy(gateway: Gateway) -> None:
     client = Client(redis.Redis())
     gateway.write(b"odd", b"\xc3\xa9\xff")
     assert [it.value for it in map(client.get, [b"\xc3\xa9\xff", "é\udcff"])] == [b"odd"] * 2
-    assert gateway.commands == [[b"RF.READ.LEASED", b"0", b"GET", b"\xc3\xa9\xff"]]
+    assert gateway.commands == [[b"RF.READ.SUBLET", b"0", b"GET", b"\xc3\xa9\xff"]]

@@ -13,11 +13,16 @@ from dataclasses import dataclass
 from itertools import count
 from typing import Any, NamedTuple
 
+from redis import ConnectionPool
+from redis.asyncio import ConnectionPool as AsyncConnectionPool
+
 from rangefence._answers import Answers, Clause, Listing, to_text
 from rangefence._board import Board, Term
 from rangefence._errors import ReadError
 
 DEFAULT_MEMORY = 32 << 20
+
+Pool = ConnectionPool | AsyncConnectionPool
 
 _HEAD = struct.Struct("<3q")
 _ROW = struct.Struct("<5q")
@@ -51,10 +56,11 @@ class Clocks:
 
 
 class Shelf:
-    """The copies under one board. The oldest leave first."""
+    """The copies under one board, of one user. The oldest leave first."""
 
-    def __init__(self, board: Board, clocks: Clocks) -> None:
+    def __init__(self, board: Board, user: str, clocks: Clocks) -> None:
         self.board = board
+        self.user = user
         self.clocks = clocks
         self.held: OrderedDict[Clause, Copy] = OrderedDict()
         self.size = 0
@@ -115,21 +121,29 @@ def _now() -> tuple[int, int]:
 
 
 class Copies:
-    """Those of one pool of redis-py, and so of one user."""
+    """Those of one pool of redis-py. They count only while its settings name their user."""
 
-    def __init__(self, memory: int) -> None:
+    def __init__(self, pool: Pool, memory: int) -> None:
+        self._pool = pool
         self._memory = memory
         self._shelf: Shelf | None = None
         self._uses = 0
         self._retry_at = _now()[0]
 
     @staticmethod
-    def of(pool: object, memory: int) -> "Copies":
+    def of(pool: Pool, memory: int) -> "Copies":
         """They are kept on the pool, so that a client for each request finds them too."""
         if memory < 0:
             raise ValueError("copy_memory must be a number of bytes, or 0 for no copies")
         shared: dict[int, Copies] = vars(pool).setdefault("_rangefence_copies", {})
-        return shared.get(memory) or shared.setdefault(memory, Copies(memory))
+        return shared.get(memory) or shared.setdefault(memory, Copies(pool, memory))
+
+    def _user(self) -> str | None:
+        """Whom the next connection would log in as. None if the application's code decides."""
+        settings = self._pool.connection_kwargs
+        if settings.get("credential_provider") or settings.get("redis_connect_func"):
+            return None
+        return settings.get("username") or ("default" if settings.get("password") else "")
 
     @staticmethod
     def mark() -> int:
@@ -137,7 +151,7 @@ class Copies:
 
     def sight(self, mark: int) -> Sight | None:
         shelf = self._shelf
-        if shelf is None:
+        if shelf is None or shelf.user != self._user():
             return None
         clocks, (monotonic, wall) = shelf.clocks, _now()
         if monotonic >= clocks.good_until or wall >= clocks.good_until_wall:
@@ -160,18 +174,19 @@ class Copies:
     ) -> Generator[list[bytes], Any, tuple[Any, "Offer | None"]]:
         """Sends a read, and asks for subleases unless this gateway has lately had none to give."""
         sent = _now()
-        if self._memory and sent[0] >= self._retry_at:
+        if self._memory and sent[0] >= self._retry_at and self._user() is not None:
             uses, self._uses = min(self._uses, 1_000_000), 0
             try:
-                reply, name, table = yield [verb + b".LEASED", b"%d" % uses, *words]
+                reply, name, table, user = yield [verb + b".SUBLET", b"%d" % uses, *words]
             except ReadError as error:
                 if not str(error).startswith("unknown command"):  # As from a gateway of 0.4.1.
                     raise
                 self._do_without()
             else:
-                if name is None:
-                    self._do_without()
-                return reply, None if name is None else Offer(name, table, sent)
+                if name is not None and user.decode() == self._user():
+                    return reply, Offer(name, table, user.decode(), sent)
+                self._do_without()
+                return reply, None
         return (yield [verb, *words]), None
 
     def _do_without(self) -> None:
@@ -187,7 +202,7 @@ class Copies:
             offer.sent[0] + _CONTACT_MILLIS,
             offer.sent[1] + _CONTACT_MILLIS,
         )
-        shelf = self._shelf_for(offer.name, position, clocks)
+        shelf = self._shelf_for(offer, position, clocks)
         if shelf is None or position < shelf.board.start or not shelf.board.catch_up():
             return
         shelf.clocks = clocks
@@ -199,15 +214,15 @@ class Copies:
                 copy = Copy(answer, ticket, term, next(_serials), _size_of(clause, answer))
                 shelf.put(clause, copy, self._memory)
 
-    def _shelf_for(self, name: bytes, position: int, clocks: Clocks) -> Shelf | None:
+    def _shelf_for(self, offer: "Offer", position: int, clocks: Clocks) -> Shelf | None:
         shelf = self._shelf
-        if shelf is not None and shelf.board.name == name:
+        if shelf is not None and shelf.board.name == offer.name and shelf.user == offer.user:
             shelf.board.catch_up()
             outgrown = _RECALL_BYTES * len(shelf.board.recalled) > self._memory // 4
             if not shelf.board.ended and not outgrown:
                 return shelf
         try:
-            self._shelf = shelf = Shelf(Board(name, position), clocks)
+            self._shelf = shelf = Shelf(Board(offer.name, position), offer.user, clocks)
         except OSError:
             self._do_without()
             return None
@@ -217,6 +232,7 @@ class Copies:
 class Offer(NamedTuple):
     name: bytes
     table: bytes
+    user: str
     sent: tuple[int, int]
 
 

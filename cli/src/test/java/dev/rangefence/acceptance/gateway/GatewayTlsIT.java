@@ -78,7 +78,7 @@ class GatewayTlsIT {
       writesOnlyWithVersions(connect(lettuce, gateway, exact));
 
       // Nothing has been sublet, so only the end of all subleases can change the board (U1).
-      String name = (String) call(reading, "RF.READ.LEASED 0 GET unleased").get(1);
+      String name = (String) call(reading, "RF.READ.SUBLET 0 GET unleased").get(1);
       Path board = Path.of(name.split(":", 3)[2]);
       Path before = Files.copy(board, folder.resolve("board"));
       keyring.removeUser("reader");

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds to a read's reply what a client on this host needs to keep its answers (U1): the board's
- * name, a position on it, this gateway's clocks, and the subleases.
+ * name, a position on it, this gateway's clocks, the subleases, and whose they are.
  */
 final class Subletting {
   private static final int HEAD_BYTES = 3 * Long.BYTES;
@@ -24,7 +24,7 @@ final class Subletting {
   /** What becomes of the reply to a read. */
   interface Offer {
     Offer NONE = (reply, _, _) -> reply;
-    Offer NO_BOARD = (reply, _, _) -> new Resp.Array(List.of(reply, NULL, NULL));
+    Offer NO_BOARD = (reply, _, _) -> new Resp.Array(List.of(reply, NULL, NULL, NULL));
 
     Resp addTo(Resp reply, List<ReadClause> clauses, List<Finding> found);
   }
@@ -59,12 +59,13 @@ final class Subletting {
     }
     long position = shared.board.position();
     int uses = Integer.parseInt(count);
+    Resp user = Resp.text(from.user());
     return (reply, clauses, found) -> {
       Resp subleases = shared.subleases(position, clauses, found, uses);
       String name = shared.name.get(); // Last, since a board that is out of use recalls nothing.
       return name == null
           ? Offer.NO_BOARD.addTo(reply, clauses, found)
-          : new Resp.Array(List.of(reply, Resp.text(name), subleases));
+          : new Resp.Array(List.of(reply, Resp.text(name), subleases, user));
     };
   }
 

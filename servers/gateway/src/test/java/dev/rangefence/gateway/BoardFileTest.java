@@ -65,7 +65,7 @@ class BoardFileTest {
   void aGatewayWithNoBoardAnswersALeasedReadWithNoSubleases() {
     Rig rig = new Rig();
     String plain = rig.ask("RF.READ GET k");
-    assertThat(rig.ask("RF.READ.LEASED 0 GET k")).isEqualTo("*3|" + plain + "$-1|$-1|");
-    assertThat(rig.ask("RF.READ.LEASED -1 GET k")).startsWith("-ERR RF.READ.LEASED begins with");
+    assertThat(rig.ask("RF.READ.SUBLET 0 GET k")).isEqualTo("*4|" + plain + "$-1|$-1|$-1|");
+    assertThat(rig.ask("RF.READ.SUBLET -1 GET k")).startsWith("-ERR RF.READ.SUBLET begins with");
   }
 }
