@@ -18,10 +18,25 @@ The hash is on the HTTP port, which gateways have too. It is of the users in for
 
 With no list of nodes the command exits with 4, "outcome unknown". Running it again could not serve as the check: "no such user" would have to become a success, also for a misspelt name. So `user confirm` only waits.
 
+## Linked cache servers
+
+They have no HTTP port, so at first the command exited with 0 while one of them still admitted the user. They also come and go with an application's processes, so no operator could name them.
+
+| Option | Verdict |
+|---|---|
+| Give them an HTTP port | One more port in somebody else's process, and the operator would still have to name each |
+| Send the hash with each renewal, and let the controllers compare | It changes the lease protocol, and says nothing of a server that is cut off from them |
+| Only refuse while the controllers list a server that `--nodes` lacks | A cluster with a linked server could never confirm |
+| Add the hash to `About` | Every release shares that message |
+| The controllers name the cache servers, and each is asked on its own port | **Chosen.** It is one new question, which a server of 0.4.1 turns away. The price is that the command needs a login and the controllers |
+
+The login is used only after the named nodes have the list, so the admin's own new secret works. Whoever removes the admin passes another user's `--credentials`.
+A server whose lease has run out is asked too, since a paused one wakes with its old file. Only a refused connection excuses it, so a host that has vanished keeps the command at 4 for the hour in which the controllers remember it.
+
 ## What is left
 
-Linked cache servers have no HTTP port, and are not asked. A node that the operator leaves out is not asked either.
+A gateway, storage node or controller that the operator leaves out is not asked. Nor is a node that starts later with an old file, or a cache server that has had no lease for over an hour.
 
 ## Tests
 
-`SecurityIT.aWithdrawalSucceedsOnlyOnceEveryNodeEnforcesIt` and `aRemovalFailsWhileANodeHasAnOlderList`.
+`SecurityIT.aWithdrawalSucceedsOnlyOnceEveryNodeEnforcesIt` and `aRemovalFailsWhileANodeHasAnOlderList`, `aRemovalFailsWhileALinkedServerHasAnOlderList` and `aRemoteClusterConfirmsOnlyIfItsControllersNameTheCacheServers`.

@@ -1,5 +1,6 @@
 package dev.rangefence.acceptance;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,8 +44,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Who may do what, in a cluster with TLS. */
 class SecurityIT {
@@ -258,9 +257,6 @@ class SecurityIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a linked server has no HTTP port, and is not asked",
-      withExceptions = AssertionFailedError.class)
   void aRemovalFailsWhileALinkedServerHasAnOlderList(@TempDir Path copy) throws IOException {
     ADMIN.ok("user", "add", "lodger", "--rights", "read");
     Security lodger = KEYRING.ofUser("lodger").forClient();
@@ -276,7 +272,23 @@ class SecurityIT {
       assertThat(exit == 0 && letsIn(Address.loopback(port.port(0)), lodger))
           .as("the command succeeded, and the user still gets in")
           .isFalse();
+      ADMIN.run("user", "confirm").fails(4, "the cache server behind at", "has another");
+
+      Files.copy(KEYRING.of(Role.CACHE).users(), copy.resolve("users"), REPLACE_EXISTING);
+      ADMIN.ok("user", "confirm");
+      assertThat(letsIn(Address.loopback(port.port(0)), lodger)).isFalse();
     }
+  }
+
+  @Test
+  void aRemoteClusterConfirmsOnlyIfItsControllersNameTheCacheServers(@TempDir Path copy)
+      throws IOException {
+    PathUtils.copyDirectory(KEYRING.path(), copy);
+    String http = CLUSTER.nodes(Role.GATEWAY).getFirst().http("/").getAuthority();
+    Object[] confirm = {"user", "confirm", "--keyring", copy, "--nodes", http};
+
+    Cli.rangefence().with("RANGEFENCE_DIR", copy).run(confirm).fails(4, "--connect");
+    as("watcher").ok(confirm);
   }
 
   private static boolean letsIn(Address node, Security login) {

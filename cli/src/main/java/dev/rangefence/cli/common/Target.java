@@ -104,7 +104,6 @@ public final class Target {
 
   public ClusterAccess access() {
     if (access == null) {
-      TlsFolder user = remote.credentials();
       if (!isLocal()) {
         access = remote.open(cluster);
       } else if (!cluster.isEmpty()
@@ -114,10 +113,16 @@ public final class Target {
             Exit.REFUSED,
             "the cluster in %s is '%s', not '%s'".formatted(folder, local().name(), cluster));
       } else {
-        access = user == null ? local().access() : local().accessWith(user.forClient());
+        access = accessTo(local());
       }
     }
     return access;
+  }
+
+  /** With this command's credentials, or else as that cluster's admin. */
+  public ClusterAccess accessTo(LocalCluster other) {
+    TlsFolder user = remote.credentials();
+    return user == null ? other.access() : other.accessWith(user.forClient());
   }
 
   public AdminClient admin() {

@@ -1,7 +1,7 @@
 package dev.rangefence.cli.security;
 
-import static java.util.stream.Collectors.joining;
-
+import dev.rangefence.cli.common.Target;
+import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Keyring;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
@@ -28,7 +28,8 @@ import picocli.CommandLine.Option;
 
 /**
  * The nodes that must have a keyring's users in force. Only the operator can name them all, since
- * no part of a cluster knows of every gateway.
+ * no part of a cluster knows of every gateway. Linked cache servers have no HTTP port, so the
+ * controllers name those.
  */
 final class NodesOption {
   private static final int ANSWER_MILLIS = 2000;
@@ -57,27 +58,34 @@ final class NodesOption {
           .map(node -> URI.create("http://" + node + UsersFile.PAGE))
           .toList();
     }
-    Path place = keyring.path().toAbsolutePath().normalize();
-    Path folder = place.getParent();
-    if (folder == null || !place.endsWith("tls") || !LocalCluster.existsIn(folder)) {
+    LocalCluster local = localClusterOf(keyring);
+    if (local == null) {
       return null;
     }
     // A local node that is down reads the keyring itself when it starts.
-    return LocalCluster.open(folder).nodes().stream()
+    return local.nodes().stream()
         .filter(LocalNode::isRunning)
         .map(node -> node.http(UsersFile.PAGE))
         .toList();
   }
 
+  private static @Nullable LocalCluster localClusterOf(Keyring keyring) {
+    Path place = keyring.path().toAbsolutePath().normalize();
+    Path folder = place.getParent();
+    return folder != null && place.endsWith("tls") && LocalCluster.existsIn(folder)
+        ? LocalCluster.open(folder)
+        : null;
+  }
+
   /** Returns only once every node has said that it enforces the keyring's list. */
-  void requireInForce(Keyring keyring, @Nullable List<URI> nodes) {
+  void requireInForce(Keyring keyring, @Nullable List<URI> nodes, Target target) {
     String remedy =
         "Copy %s into each node's --tls folder, and then run 'rangefence user confirm'"
             .formatted(keyring.path().resolve("users"));
     if (nodes == null) {
       throw new CommandFailure(
           Exit.UNKNOWN,
-          "the keyring has the new list, but nodes may still have an older one. %s with --nodes"
+          "the keyring has the new list, but nodes may still have an older one. %s with --nodes and --connect"
               .formatted(remedy));
     }
     Map<URI, String> behind = new ConcurrentHashMap<>();
@@ -93,23 +101,55 @@ final class NodesOption {
               return;
             }
             behind.put(node, why);
-            Waiting.sleep(PAUSE);
-          } while (timeout.minusNanos(System.nanoTime() - startNanos).isPositive());
+          } while (pausesWithin(startNanos));
         });
       }
     }
-    if (!behind.isEmpty()) {
+    List<String> objections =
+        nodes.stream()
+            .filter(behind::containsKey)
+            .map(node -> node.getAuthority() + " " + behind.get(node))
+            .toList();
+    if (objections.isEmpty() && !nodes.isEmpty()) {
+      objections = awaitCacheServers(keyring, target);
+    }
+    if (!objections.isEmpty()) {
       throw new CommandFailure(
           Exit.UNKNOWN,
           "the keyring has the new list, but %s. %s"
-              .formatted(
-                  nodes.stream()
-                      .filter(behind::containsKey)
-                      .map(node -> node.getAuthority() + " " + behind.get(node))
-                      .collect(joining(", ")),
-                  remedy));
+              .formatted(String.join(", ", objections), remedy));
     }
     System.out.println("The list is in force on all " + nodes.size() + " running nodes.");
+  }
+
+  /** It comes second, since the controllers may admit this command only under the new list. */
+  private List<String> awaitCacheServers(Keyring keyring, Target target) {
+    String unknown =
+        "the controllers did not name the cache servers, which needs --connect and --credentials"
+            + " unless the cluster is local (%s)";
+    ClusterAccess cluster;
+    try {
+      LocalCluster local = localClusterOf(keyring);
+      cluster = local == null ? target.access() : target.accessTo(local);
+    } catch (RuntimeException e) {
+      return List.of(unknown.formatted(e.getMessage()));
+    }
+    long startNanos = System.nanoTime();
+    List<String> objections;
+    do {
+      try {
+        objections = CacheServerLists.objections(cluster, UsersFile.fingerprint(keyring.users()));
+      } catch (IOException | RuntimeException e) {
+        objections = List.of(unknown.formatted(ClusterAccess.messageOf(e)));
+      }
+    } while (!objections.isEmpty() && pausesWithin(startNanos));
+    return objections;
+  }
+
+  /** Says whether there is time for another try. */
+  private boolean pausesWithin(long startNanos) {
+    Waiting.sleep(PAUSE);
+    return timeout.minusNanos(System.nanoTime() - startNanos).isPositive();
   }
 
   /** It reads the keyring each time, which another command may have changed since. */

@@ -56,7 +56,7 @@ public final class UserCommand {
     protected final void run() throws IOException {
       List<URI> asked = nodes.of(keyring());
       if (keyring().alone(this::change)) {
-        nodes.requireInForce(keyring(), asked);
+        nodes.requireInForce(keyring(), asked, target);
       } else {
         Path users = keyring().path().resolve("users");
         System.out.println("Nodes on other machines need " + users + " in their --tls folder.");

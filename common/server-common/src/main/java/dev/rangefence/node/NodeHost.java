@@ -11,6 +11,7 @@ import dev.rangefence.net.Loops;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.NettyServer;
+import dev.rangefence.node.security.UsersQuery;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
@@ -102,6 +103,10 @@ public final class NodeHost implements Host, AutoCloseable {
       server.limitConnectionsTo(files - files / 4); // The rest is for files, and for dialling.
       server.answer(About.PROTOCOL, loop(), (_, _) -> CompletableFuture.completedFuture(about()));
       server.answer(NameQuery.PROTOCOL, loop(), new ServerNames(() -> cacheServers.get()));
+      server.answer(
+          UsersQuery.PROTOCOL,
+          loop(),
+          (_, _) -> CompletableFuture.completedFuture(UsersQuery.InForce.under(security())));
     }
     return server;
   }

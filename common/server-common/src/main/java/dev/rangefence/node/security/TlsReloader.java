@@ -62,11 +62,6 @@ public final class TlsReloader implements AutoCloseable {
     return tls.accounts() instanceof FileAccounts users ? users.problem() : Optional.empty();
   }
 
-  /** See {@link UsersFile#fingerprint}. Any thread may ask. */
-  public String usersFingerprint() {
-    return tls.accounts() instanceof FileAccounts users ? users.fingerprint() : "";
-  }
-
   /** Looks at the files again and again, until it is closed. */
   public void start() {
     thread.scheduleWithFixedDelay(this::reloadOrWarn, PERIOD_MILLIS, PERIOD_MILLIS, MILLISECONDS);

@@ -18,6 +18,7 @@ import dev.rangefence.node.http.Response;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.TlsReloader;
 import dev.rangefence.node.security.UsersFile;
+import dev.rangefence.node.security.UsersQuery;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -89,7 +90,7 @@ final class NodeProcess {
       http.serve(
           UsersFile.PAGE,
           Audience.ANYONE,
-          () -> Response.text(200, reloader.usersFingerprint() + "\n"));
+          () -> Response.text(200, UsersQuery.InForce.under(host.security()).fingerprint() + "\n"));
     }
     http.listen(httpAddress);
     if (reloader != null) {
