@@ -29,12 +29,11 @@ A single address without `--cluster` cannot be checked against anything. The scr
 
 The script that first showed the stale address sets `cluster = production` and then prepares staging, which is now refused. A copy that names staging for that one step has all 10 deletes reach production.
 
-## Why one address alone stays open
+## Why one address alone cannot be checked
 
 Take two runs of one command line, in one environment, that reach the same cluster. The operator meant that cluster in one, and another in the other. The command sees no difference, so it acts in both or in neither.
 Refusing both would make `--cluster` compulsory, and break every script that follows the manual. It would also not tell apart two clusters with the default name.
 Remembering which cluster answered at each address, as SSH does, fails on the first use, and in a pod or under cron, where nothing is kept. With TLS, credentials of one keyring already fail at any other's cluster.
-`WholeJobIT.norDoesItIfItIsTheOnlyOne` is expected to fail.
 
 ## Commands that load or give up data name their cluster
 
@@ -45,3 +44,8 @@ It takes an id too, which tells apart two clusters of the default name. Empty no
 
 The new test, `aCommandThatLoadsOrGivesUpDataNeedsItsClustersNameOrId`, found another fault at its first run: `import --overwrite` that was turned away by the wrong cluster exited with 4, and said that some lines may be in.
 Older scripts that found these bugs were run as copies that set `RANGEFENCE_CLUSTER`, with no other change.
+
+## One address alone is an assumption
+
+We drafted the refusal for `put`, `delete` and `batch` too: exit code 2 for one address with no `--cluster`. It did not go in. Scripts rely on `put --connect HOST:PORT`, and two clusters of the default name would still be confused.
+No command or client can know which cluster was meant, so this is now assumption 10 of the promises. The test stays, and is expected to fail.

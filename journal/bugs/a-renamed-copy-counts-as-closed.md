@@ -1,6 +1,6 @@
 # A commit went unseen after a copy was renamed into place
 
-Status: fixed for a new name, and open for a new address. Tests: three in `CrashesTest`, of which `aClosedCopyThatTakesOverTheAddressStartsAClosing` is expected to fail.
+Status: fixed for a new name, and [an assumption](../../docs/promises.md#fronted-tables) for a new address. Tests: three in `CrashesTest`, of which `aClosedCopyThatTakesOverTheAddressStartsAClosing` is expected to fail.
 
 An independent test restored a dump beside the database, ran one `GRANT` there, swapped the names and revoked a row. Reads showed that row for up to 0.7 s, also on 0.4.0.
 The copy had sat out its closing while the original still gave leases, so its writers no longer waited.
@@ -11,6 +11,7 @@ Nothing in a database changes when an address moves to it, as after logical repl
 
 Take two runs in which the copy has long been closed. In one, the address moved just before a commit, and in the other it never moves. The copy has seen the same in both, so it commits at once in both.
 The cache has seen the same too, since its old connection still leads to the original. Only a question at each read, or a wait at each commit with no cluster, tells them apart.
+The first would end hits, and the second would make every restored copy unusable. So the case is stated with the assumptions, and no longer among the bugs.
 
 ## Each DDL after a `GRANT` on the database waited anew
 

@@ -1,6 +1,6 @@
 # Eight reports of stale reads after a fail-over
 
-Status: not reproduced.
+Status: closed as the checker's mistake, by the evidence below. The record is gone, so there is no proof.
 
 [An independent check](../independent-check-of-0.4.0.md#an-hour-of-fronted-tables) reported eight stale reads after a fail-over that had lost commits. Three were reads by plain SQL, which no cache can make stale. That checker learned the table's states from the writers, and one writer behind the pooler had missed the fail-over.
 
@@ -11,3 +11,11 @@ All 23,711 reads between the fail-overs agreed with the primary of their time. A
 
 Its first version judged every read by every primary, and so reported violations. We corrected it, and left the record as it was.
 The run was of today's code, so it does not prove that the earlier code was right.
+
+## Why it is no longer listed
+
+- That checker certainly lacked a state of the table, since it also blamed three reads that PostgreSQL itself had answered.
+- One state was added to a copy of its record: the rows that the writer had seen before its three lost commits. That explained all eight reads at once, the five of the cache with the three of SQL. It did not explain away the run's one real bug, a torn read.
+- A checker without that blind spot found nothing in eight more such fail-overs.
+
+So no read is left that needs a bug to explain it, and there is nothing that a test could show or a user could avoid.

@@ -26,6 +26,7 @@ Hits now end 9 to 11 s into an outage of all storage, where they went on for goo
 ## What stays an assumption
 
 Old storage nodes that run on with a cut-off cache server, after a cluster is created anew. To them it is an outage of the controllers, which reads and writes must outlast. That side is a whole cluster with its own id and data.
+It is assumption 7 of the promises, and is stated only there. Its test in `ReplacedNodesTest` stays, and is expected to fail.
 
 ## Tests
 
