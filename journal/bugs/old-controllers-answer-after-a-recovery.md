@@ -17,6 +17,10 @@ A controller promises a term only within 9 s of asking a storage group that show
 
 Such a leader still answers, with a term that has already ended. If it fell silent, a database could not be admitted again, since that needs the servers' reports. A server that reaches storage by itself goes on by storage's word.
 
+At first such a server took each of those replies for a renewal, and dropped its open questions to storage and its fallbacks, twice a second. An independent reading found that.
+With a round trip of 250 ms to storage its lease kept lapsing, and a fallback did not last. It now leaves both alone, which is safe since the reply might as well have been lost. The lease then holds at 380 ms, and not at 420, where the limit of four open questions leaves a gap (`TakeoverTest`).
+One part is left. Such leaders hand over every 5 s, and each welcome must end a fallback, since it may bring other grants. The range then stays out for 1.7 s (`FallbackTest`, expected to fail).
+
 ## The price
 
 Hits now end 9 to 11 s into an outage of all storage, where they went on for good. That includes a slow fail-over of PostgreSQL. The entries are kept. No rule can have both, since the two cases look alike to that side. A longer limit would make every recovery wait as long.

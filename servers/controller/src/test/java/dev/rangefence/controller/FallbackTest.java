@@ -47,6 +47,38 @@ class FallbackTest extends Story {
   }
 
   @Test
+  void aFallbackOutlastsRepliesThatPromiseNoTerm() {
+    Tenure fallback = fallBackWhileTheControllersLackStorage();
+
+    cluster.runFor(seconds(2));
+
+    assertThat(fallback.isUnbroken(POSITION)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "controllers with no storage pass the lead around, and each welcome ends a fallback",
+      withExceptions = AssertionError.class)
+  void aFallbackLastsForAsLongAsTheControllersLackStorage() {
+    Tenure fallback = fallBackWhileTheControllersLackStorage();
+
+    cluster.runFor(seconds(20));
+
+    assertThat(fallback.isUnbroken(POSITION)).isTrue();
+  }
+
+  private Tenure fallBackWhileTheControllersLackStorage() {
+    onceTheMoveHasBegun(() -> {
+      cutControllersFromStorage();
+      cluster.wires.get(b.name()).cut = true;
+    });
+    cluster.admin.move(POSITION, b.name());
+    cluster.runUntil(() -> !a.serves(POSITION), seconds(1));
+    cluster.runUntil(() -> a.writes(POSITION), seconds(15));
+    return a.agent.tenureAt(POSITION);
+  }
+
+  @Test
   void anOwnerThatWasNeverAskedToReleaseKeepsItsTenure() {
     Tenure tenure = a.agent.tenureAt(POSITION);
     moveUntil(LeaseMessage.Release.class);

@@ -55,6 +55,11 @@ abstract class Story {
     cluster.world.wires().hold("controller-*", owner.name());
   }
 
+  /** They promise no term from 9 s later on (I6). */
+  void cutControllersFromStorage() {
+    cluster.controllers.keySet().forEach(name -> cluster.wires.get(name).cut = true);
+  }
+
   /** Restarts all controllers with only the first {@code entries} of their log. */
   void restore(long entries) {
     List<String> names = List.copyOf(cluster.controllers.keySet());

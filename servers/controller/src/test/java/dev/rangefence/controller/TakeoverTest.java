@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -226,6 +228,21 @@ class TakeoverTest extends Story {
       cluster.runFor(seconds(1));
       assertThat(cluster.leader()).isEqualTo(leader);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 0.25, 0.38})
+  void controllersThatPromiseNoTermDoNotDisturbStoragesRenewals(double roundTrip) {
+    cluster.wires.get(a.name()).latencies.put(0, seconds(roundTrip));
+    cutControllersFromStorage();
+    cluster.runFor(seconds(12));
+    a.events.clear();
+
+    for (int i = 0; i < 500; i++) {
+      cluster.runFor(seconds(0.01));
+      assertThat(a.serves(POSITION)).as("hits after %d ms", 10 * i).isTrue();
+    }
+    assertThat(a.events).isEmpty();
   }
 
   @Test

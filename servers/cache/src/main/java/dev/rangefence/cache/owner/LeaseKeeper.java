@@ -383,15 +383,16 @@ final class LeaseKeeper {
         long answered, Duration granted, List<Address> controllers, boolean vouched) {
       if (asked != null && answered == call) {
         noteValidity();
-        listener.beforeRenewal();
-        storageRenewals.beforeRenewal(lease, vouched);
-        lease.extend(asked, granted);
-        storageRenewals.afterRenewal(lease, vouched);
         if (granted.isNegative()) {
+          // It extends nothing, so what rests on storage's word goes on as if no reply had come.
           warnOnce("the controllers renew no lease until storage answers them");
         } else {
           lastWarning = "";
+          listener.beforeRenewal();
+          storageRenewals.beforeRenewal(lease, vouched);
         }
+        lease.extend(asked, granted);
+        storageRenewals.afterRenewal(lease, vouched);
         long roundTripNanos = loop.clock().nanos() - asked.nanos();
         asked = null;
         backoff.reset();
