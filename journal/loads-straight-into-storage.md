@@ -37,7 +37,14 @@ A loss of guards raises the floor too, so the doubt falls on the safe side: the 
 
 We first thought that a loader could name the guard that it had seen, since a tombstone lasts as long as its guard. That keeps deletes, but after `--abandon` a late key would still appear behind an owner that knows it to be absent.
 
-One hole is left. `restore --abandon` of release 0.4 ends no load, so a paused run of this release could add keys after it.
+One hole was left at first. `restore --abandon` of release 0.4 looks at no source and ends no load, so a run of this release could add keys after it, behind owners that knew them to be absent.
+The old command can open a cluster only by writing the banners through a cache server, and a direct load needs every cache server at 0.5. So those now refuse any loader of 0.4 (`ClosedClusterTest`).
+
+| Other option | Why not |
+|---|---|
+| Refuse it only once the cluster's version is 0.5 | A server that has yet to hear of `finish-upgrade` would let it through |
+| Refuse only its write of "opened" | An ordinary old load ends with the same write, so it would fail after all its work |
+| The leader ends the load before it opens the cluster | It would spare loaders that duty too, but gives the controllers a new step with its own failures |
 
 ## The read-back
 

@@ -7,6 +7,7 @@ import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
@@ -58,6 +59,20 @@ final class ClosedClusterTest extends Story {
         .isEqualTo(Refusal.FORBIDDEN);
     assertThat(refusalOf(loader.put("k", "v"))).isEqualTo(Refusal.FORBIDDEN);
     assertThat(refusalOf(loader.call(SCAN))).isEqualTo(Refusal.FORBIDDEN);
+  }
+
+  /**
+   * Its {@code restore --abandon} would open the cluster while storage still took a load's keys.
+   */
+  @Test
+  void aLoaderOfAnEarlierReleaseCannotOpenTheCluster() {
+    loader.process.runRelease(ClusterVersion.V0_4);
+
+    var reply = loader.put(Loading.BANNERS.getFirst().toUtf8(), "opened");
+
+    assertThat(await(reply)).isInstanceOf(Reply.Refused.class);
+    assertThat(refusalOf(reply)).isEqualTo(Refusal.FORBIDDEN);
+    assertThat(((Reply.Refused) await(reply)).cause()).contains("command of release 0.5");
   }
 
   @Test

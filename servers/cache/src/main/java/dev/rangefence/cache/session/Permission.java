@@ -10,6 +10,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
@@ -37,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 final class Permission {
   private static final Decline FORBIDDEN = new Decline(Refusal.FORBIDDEN, "");
   private static final Decline RESERVED = new Decline(Refusal.FORBIDDEN, GatewayKeys.RESERVED);
+
+  /** An earlier release would open the cluster without ending a direct load (I11). */
+  private static final Decline OLD_LOADER =
+      new Decline(Refusal.FORBIDDEN, "load this cluster with a command of release 0.5 or later");
+
   private static final int REMEMBERED_POSITIONS = 256;
 
   /** With a read lease's term, this keeps a withdrawal within 2 s. */
@@ -129,6 +135,9 @@ final class Permission {
     }
     if (request instanceof Request.Write write && hidesAKey(write.transaction())) {
       return RESERVED;
+    }
+    if (isLoader() && touchesKeys(request) && !link.peerVersion().isAtLeast(ClusterVersion.V0_5)) {
+      return OLD_LOADER;
     }
     Openness openness = ownership.openness();
     if (openness == Openness.OPEN || !touchesKeys(request)) {
