@@ -88,6 +88,9 @@ final class NodesOption {
           "the keyring has the new list, but nodes may still have an older one. %s with --nodes and --connect"
               .formatted(remedy));
     }
+    // SLF4J prints warnings if the requests' threads all start it at once.
+    System.getLogger(NodesOption.class.getName())
+        .log(System.Logger.Level.DEBUG, "asking {0}", nodes);
     Map<URI, String> behind = new ConcurrentHashMap<>();
     long startNanos = System.nanoTime();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
