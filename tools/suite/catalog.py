@@ -28,9 +28,10 @@ REAL_TIME = {
 
 # These cause no fault and keep no cluster under load, so they need not wait for a quiet machine.
 CALM = (
-    r"\.(Archive|BadInput|ClosedCluster|Compression|Frameworks|Fuzz|GatewayTls|GatewayTransactions"
-    r"|HalfRestored|JavaClient|LinkedClusterId|LinkedLog|MovingIn|OvertakenImport|PlainWrites"
-    r"|Security|SharedJobs|StoreFromEnvironment|Tutorial|WholeJob)IT$|^clients$"
+    r"\.(Archive|BadInput|ClosedCluster|Compression|EarlierReleases|Frameworks|Fuzz|GatewayTls"
+    r"|GatewayTransactions|HalfRestored|JavaClient|LinkedClusterId|LinkedLog|MovingIn"
+    r"|OvertakenImport|PlainWrites|Security|SharedJobs|StoreFromEnvironment|Tutorial|WholeJob)IT$"
+    r"|^clients$"
 )
 
 # These run a second time, with the programs in this folder first on the PATH.
