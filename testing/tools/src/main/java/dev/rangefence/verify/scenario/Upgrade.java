@@ -55,41 +55,19 @@ final class Upgrade implements Scenario {
   @Override
   public void play(Run run) throws IOException {
     Duration duration = run.settings().duration(Duration.ofMinutes(4), Duration.ofSeconds(90));
-    Duration rest = duration.dividedBy(5L * run.cluster().nodes().size());
     List<OldClients> old = new ArrayList<>();
     long expiredBefore = run.admin().status().join().expiredLeases();
-    boolean hasNewFormats = run.admin().clusterVersion().join() != ClusterVersion.CURRENT;
     long startNanos = run.recorder().nanos();
     try (Churner churner = run.churn(Churn.MOVES_PER_MINUTE)) {
-      for (Role role : ClusterSpec.ROLES) {
-        // Which releases lead and follow each other depends on the order, and so on the seed.
-        List<LocalNode> nodes = new ArrayList<>(run.cluster().nodes(role));
-        Collections.shuffle(nodes, run.random());
-        if (role == Role.CACHE) {
-          run.step(
-              "an application of this release links a server in", () -> LinkedServer.join(run));
-        }
-        if (role == Role.GATEWAY) {
-          // Early, so that the old gateway and the old clients meet the new formats.
-          keepOldClients(run, old, duration, rest);
-          run.step("finish the upgrade", () -> run.admin().finishUpgrade().join());
-        }
-        for (LocalNode node : nodes) {
-          keepOldClients(run, old, duration, rest);
-          Waiting.sleep(rest);
-          if (hasNewFormats) {
-            expectNoFinishBeforeTheLast(run, role, node, nodes);
-          }
-          expectGatewayToServe(run, "before " + node);
-          run.fault("stop " + node + ", of the old release", node::stop);
-          node.upgrade();
-          run.restart(node);
-          run.await("storage is whole again", () -> ClusterQueries.storageIsWhole(run));
-        }
+      long movesBefore;
+      try {
+        upgradeEachNode(run, old, duration);
+        expectGatewayToServe(run, "at the end");
+        movesBefore = churner.completed();
+      } finally {
+        // Without their histories, the checker would take each of their writes for a wrong answer.
+        old.stream().map(OldClients::finish).forEach(history -> judge(run, history));
       }
-      expectGatewayToServe(run, "at the end");
-      long movesBefore = churner.completed();
-      old.stream().map(OldClients::finish).forEach(history -> judge(run, history));
       run.await("ranges move in the new release", () -> churner.completed() > movesBefore);
       run.expect("ranges move during the upgrade", movesBefore > 0, movesBefore + " moves");
     }
@@ -98,6 +76,37 @@ final class Upgrade implements Scenario {
     run.expect("no lease runs out", expired == 0, expired + " expired");
     run.figure(
         "failed_writes", RecentOperations.since(run.recorder(), startNanos).writes().failures());
+  }
+
+  private static void upgradeEachNode(Run run, List<OldClients> old, Duration duration)
+      throws IOException {
+    Duration rest = duration.dividedBy(5L * run.cluster().nodes().size());
+    boolean hasNewFormats = run.admin().clusterVersion().join() != ClusterVersion.CURRENT;
+    for (Role role : ClusterSpec.ROLES) {
+      // Which releases lead and follow each other depends on the order, and so on the seed.
+      List<LocalNode> nodes = new ArrayList<>(run.cluster().nodes(role));
+      Collections.shuffle(nodes, run.random());
+      if (role == Role.CACHE) {
+        run.step("an application of this release links a server in", () -> LinkedServer.join(run));
+      }
+      if (role == Role.GATEWAY) {
+        // Early, so that the old gateway and the old clients meet the new formats.
+        keepOldClients(run, old, duration, rest);
+        run.step("finish the upgrade", () -> run.admin().finishUpgrade().join());
+      }
+      for (LocalNode node : nodes) {
+        keepOldClients(run, old, duration, rest);
+        Waiting.sleep(rest);
+        if (hasNewFormats) {
+          expectNoFinishBeforeTheLast(run, role, node, nodes);
+        }
+        expectGatewayToServe(run, "before " + node);
+        run.fault("stop " + node + ", of the old release", node::stop);
+        node.upgrade();
+        run.restart(node);
+        run.await("storage is whole again", () -> ClusterQueries.storageIsWhole(run));
+      }
+    }
   }
 
   private static void expectNoFinishBeforeTheLast(
