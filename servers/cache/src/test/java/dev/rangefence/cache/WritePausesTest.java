@@ -10,6 +10,8 @@ import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.testkit.SimClock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,30 @@ class WritePausesTest extends Story {
     assertThat(held).isNotDone();
     resume(1);
     assertThat(held).isDone();
+  }
+
+  @Test
+  void aDeputyPassesOnOnlyTheEndsOfThePausesThatItPassedOn() {
+    RawClient ofB = clientOf(b);
+    long[] position = {Key.of("{t}").position()};
+    for (int number = 1; number <= 2; number++) { // The first only opens the link.
+      ofB.call(new Request.RelayPause(new Request.Pause(number, 0, position)));
+      settle();
+    }
+    CompletableFuture<CacheMessage> held = put("{t}k");
+    List<Long> ends = new ArrayList<>();
+    world
+        .wires()
+        .holdAt("b", "a", sent -> sent instanceof Request.Resume end && !ends.add(end.reader()));
+    assertThat(held).isNotDone();
+
+    for (long number : new long[] {3, 2, 2, 1}) {
+      ofB.call(new Request.Resume(number));
+      settle();
+    }
+
+    assertThat(held).isDone();
+    assertThat(ends).containsExactly(2L);
   }
 
   @Test

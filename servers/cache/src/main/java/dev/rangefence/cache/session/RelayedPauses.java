@@ -17,8 +17,10 @@ import dev.rangefence.protocol.map.RangeMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 
 /**
@@ -28,6 +30,9 @@ import java.util.function.Predicate;
  */
 final class RelayedPauses {
   private static final Duration REDIAL_PAUSE = Duration.ofSeconds(1);
+
+  /** A client's resume can be lost. The pause of a reader that is forgotten lasts for its term. */
+  private static final int MAX_READERS = 4096;
 
   private final Ownership ownership;
   private final Network network;
@@ -61,12 +66,14 @@ final class RelayedPauses {
               positions.stream().mapToLong(Long::longValue).toArray());
       owners
           .computeIfAbsent(address, OwnerLink::new)
-          .tell(prefixes.contains(Bytes.EMPTY) ? part : new Request.PauseWithin(prefixes, part));
+          .pause(
+              pause.reader(),
+              prefixes.contains(Bytes.EMPTY) ? part : new Request.PauseWithin(prefixes, part));
     });
   }
 
   void resume(long reader) {
-    owners.values().forEach(owner -> owner.tell(new Request.Resume(reader)));
+    owners.values().forEach(owner -> owner.resume(reader));
   }
 
   void close() {
@@ -76,6 +83,10 @@ final class RelayedPauses {
   private final class OwnerLink implements Receiver<CacheMessage> {
     private final Address address;
     private final Link<CacheMessage> link;
+
+    /** Those whose pauses this owner was sent. It need not hear of the client's other reads. */
+    private final SequencedSet<Long> readers = new LinkedHashSet<>();
+
     private boolean open;
 
     OwnerLink(Address address) {
@@ -83,11 +94,25 @@ final class RelayedPauses {
       this.link = network.connect(address, CacheMessage.PROTOCOL, loop, this);
     }
 
+    void pause(long reader, Request pause) {
+      if (tell(pause) && readers.add(reader) && readers.size() > MAX_READERS) {
+        readers.removeFirst();
+      }
+    }
+
+    void resume(long reader) {
+      if (readers.remove(reader)) {
+        tell(new Request.Resume(reader));
+      }
+    }
+
     /** Nothing is queued for an owner that is away. A lost pause costs its reader one round. */
-    void tell(Request request) {
-      if (open && link.writable()) {
+    private boolean tell(Request request) {
+      boolean hasRoom = open && link.writable();
+      if (hasRoom) {
         link.send(request);
       }
+      return hasRoom;
     }
 
     @Override
