@@ -128,6 +128,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A stall that lasts](a-stall-that-lasts.md) | Partly outdated |
 | [A flood that fills every window at once](a-flood-that-fills-every-window.md) | Partly outdated |
 | [A budget for writes](a-budget-for-writes.md) | Shipped |
+| [A third of the servers die at the peak](a-third-dies-at-the-peak.md) | Partly shipped |
 | [A flood of refusals](a-flood-of-refusals.md) | Not shipped |
 
 ## Ownership and moves
