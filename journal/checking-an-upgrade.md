@@ -34,3 +34,20 @@ But forgetting needs a voter that restarts on an old disk. A controller that fol
 Seeds 1 to 3 then passed on eight cores, with no failed write.
 
 On a machine with three to seven times more runnable threads than cores, the scenario fails even before the first node is upgraded, because the old cluster itself starves. It then needed its eight cores, and [now has sixteen](bugs/the-fault-proxy-starves-new-connections.md#sixteen-cores-for-upgrade).
+
+## The data of every release
+
+Until 0.5.0, CI had only pieces: some files of 0.1.0, its PostgreSQL dump, and two fronted schemas. It opened no whole cluster from before the last release, no old backup, and nothing that 0.4.1 had fronted. That step was tested by dropping one function from today's schema.
+
+| Option | Verdict |
+|---|---|
+| Build each release in CI | About two minutes each, for ever more releases, and each needs its own dependencies to stay available |
+| Keep what each release wrote (chosen) | 0.3 to 0.4 MB each. The ports are fixed, since controllers are known by their addresses |
+
+`tools/keep-release` has a release import, overwrite, delete, split, move, back up and front, and then kills its nodes. Ten values of 16 MiB force a storage snapshot. The controllers are not made to take one, so a unit test reads their old formats.
+`EarlierReleasesIT` compares every key, value and version with the old release's own export. It found no bug in the product: its only failure was that dumps of 0.1.0 and 0.2.0 must be loaded in one transaction, as the manual says.
+It takes about eight minutes on four busy cores. It loads PostgreSQL from a dump, since a data folder would tie it to one major version.
+
+We feared that the files would age, since a backup is overdue after 26 hours. With the nodes' clocks 400 days back on storage nodes, and 400 days ahead on PostgreSQL, the files of 0.4.1 opened and took writes. Release 0.4.1 then opened them again, as it must before `finish-upgrade`.
+
+A starved `verify upgrade` once stopped halfway, and reported 4,364 stale reads. The scenario had added the old clients' history only at its end, so the checker knew none of their writes. It now adds it in any case.
