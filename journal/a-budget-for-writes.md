@@ -114,7 +114,21 @@ The light writer's second is the queue's whole wait. In a large fleet each of th
 | 16 s, and light below three quarters | 337 | 0 |
 
 With 9 servers of one loop and 36 of eight, the last row's p99 was 131 and 137 ms for 500 B, against the shipped 178 and 182. For 20 KB it was 302 and 227, against 261 and 371.
-So it looks right, on one seed. It moves the simulation's schedules, and came too late for those to be checked again.
+So it looked right, on one seed and with equal writers at two servers.
+
+We later tried each constant by itself, on more seeds and with equal writers at more servers. Those were 320 clients with 600 writes of 20 KB open, and the table has the mean and the worst of six seeds.
+
+| Memory, s | Light below | Light p99 at 36 servers, seeds 1 to 3, ms | Equal writers that failed: 36 servers | 100 servers |
+|---|---|---|---|---|
+| **4** | **A half** | 1,043; 2,056; 4,789 | 0.37%; 0.60% | 0.17%; 0.29% |
+| 8 | A half | 1,151; 768; 578 | 0.47%; 0.82% | Not run |
+| 16 | A half | 628; 565; 562 | 0.57%; 0.94% | 0.22%; 0.37% |
+| 4 | Three quarters | 776; 454; 490 | 0.68%; 1.33% | 0.25%; 0.33% |
+| 16 | Three quarters | 337; 414; 572 | 1.17%; 1.52%, of three seeds | 0.41%; 0.50% |
+
+**It is a trade, and we kept the first row.** Whatever helps the light writer also lets chance pick some equal writers as light, and the others then wait out their second. No row comes near three times the light writer's own p99, and the last three miss the 0.5% for refusals at 36 servers.
+By reading, a longer memory has a further price that these trials do not show. A head start grows by only a second each second, so a light writer that was there before the flood would need four times as long to earn its extra room.
+The shipped row is itself over 0.5% in two seeds of six at 36 servers, and in one of three at 9 servers.
 
 ## Wrong guesses
 

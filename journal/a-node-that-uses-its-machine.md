@@ -87,6 +87,7 @@ We later read the new code for a way to stay stuck. The soak's logs were gone, a
 | A look-up outlives a direct load, which changes records without asking for their heads | Each load drops all look-ups. `EditsTest` now mixes the two |
 | Lanes share state that one loop used to guard | What they share is synchronized, or has a loop of its own |
 | A peer of 0.4, or one that is starting | Each new connection asks for the lane first, so nothing remembers a wrong guess. The rolling upgrades from 0.4.1 pass on real processes |
+| Flushes and compactions starved | **The likeliest, and unproven.** That soak ran them at nice 10, on a machine that was short of CPU. [That can make a sound disk stall](#a-sound-disk-that-stalled-on-full-cores), and a replica with a stalled disk does not lead. It is fixed. The simulation has no RocksDB, so no seed can show it |
 
 ## Beside etcd, and a refill
 
