@@ -176,6 +176,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A quick commit](a-quick-commit.md) | Shipped |
 | [A small commit beside the floor](a-small-commit.md) | Not shipped |
 | [A node that uses its machine](a-node-that-uses-its-machine.md) | Shipped |
+| [Storage at the release](storage-at-the-release.md) | Shipped |
 | [The commit tail, and what a commit costs](the-commit-tail.md) | Shipped |
 | [What a write costs beside the floor](what-a-write-costs-beside-the-floor.md) | Partly shipped |
 | [Writing a value once](writing-a-value-once.md) | Not shipped |
@@ -383,6 +384,7 @@ These designs were built or begun, and left out.
 | Other forms of the client's lock | 3a29c3e3 | [a-thin-transport](a-thin-transport.md) |
 | Values copied outside that lock, and a lock that waiters claim | 50cefc01, 4beb5253 | [a-burst-waits-for-the-lock](a-burst-waits-for-the-lock.md) |
 | Commits with fewer hand-offs | f2cba71b | [a-small-commit](a-small-commit.md) |
+| The rig that timed storage beside 0.4.1 | 862a66c0 | [storage-at-the-release](storage-at-the-release.md) |
 | Spare threads that spin in a burst, and a replay of 300 million keys | 4bb1cce0 | [a-room-that-grows-sooner](a-room-that-grows-sooner.md) |
 | Direct writes to the log | 3db8a614 | [what-a-write-costs-beside-the-floor](what-a-write-costs-beside-the-floor.md) |
 | Expanding values outside the lock, never measured | 68df83ca | [compression-as-a-switch](compression-as-a-switch.md) |

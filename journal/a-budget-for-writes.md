@@ -1,7 +1,7 @@
 # A budget for writes
 
 Status: current. It replaces the window's curve in [A flood that fills every window at once](a-flood-that-fills-every-window.md).
-Evidence: `WriteWindowTest`, `WriteGateTest`, `OverloadTrialTest` and `bin/simulate overloads --trial WRITE_FLOOD`.
+Evidence: `WriteWindowTest`, `WriteGateTest`, `OverloadTrialTest` and `bin/simulate overloads --trial WRITE_FLOOD`. [Storage at the release](storage-at-the-release.md) has later runs on real processes.
 
 ## The problem
 
