@@ -67,7 +67,7 @@ Only 0.5.0 ran. 40,000 keys of 20 KB were written once, and then flooded for 6 s
 
 **The refill outran the writes each time,** while 88 to 100% of the offered rate went through, and no disk was called stalled. The span includes the elections after the kill.
 These writes go straight to storage, with no client to resend them. We think that the failures were sent to the killed leader, but the rig kept neither their times nor their causes.
-With four files at a time, [a refill in memory had taken about 30 s](a-node-that-uses-its-machine.md#restarts-refills-and-tombstones). That run had more keys, so the two do not compare.
+With four files at a time, [a refill in memory had taken about 30 s](a-node-that-uses-its-machine.md#restarts-refills-and-tombstones). That was another rig on another machine, so the two do not compare.
 
 ## A hundred cache servers
 
