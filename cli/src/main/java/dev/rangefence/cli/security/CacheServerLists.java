@@ -2,6 +2,8 @@ package dev.rangefence.cli.security;
 
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.control.admin.ClusterStatus;
+import dev.rangefence.control.admin.ExpiredServer;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.node.security.UsersQuery;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks each cache server that the controllers know, linked ones too, which users it admits. */
@@ -23,18 +26,38 @@ final class CacheServerLists {
 
   private CacheServerLists() {}
 
+  /** The controllers' two lists, which they give at different times. */
+  record Roll(List<ClusterStatus.Server> live, List<ExpiredServer> expired) {
+    /**
+     * A server that joins again meanwhile is in the later list. One whose lease runs out meanwhile
+     * could be in neither, so the result is then null.
+     */
+    static @Nullable Roll take(
+        Supplier<ClusterStatus> status, Supplier<List<ExpiredServer>> expiredServers) {
+      long expiries = status.get().expiredLeases();
+      List<ExpiredServer> expired = expiredServers.get();
+      ClusterStatus later = status.get();
+      return later.expiredLeases() == expiries ? new Roll(later.servers(), expired) : null;
+    }
+  }
+
   /**
    * Says for each server that is not known to enforce the list with this fingerprint why not. One
    * whose lease has run out may only be paused or cut off, so it counts unless its port is closed.
    */
   static List<String> objections(ClusterAccess cluster, String wanted) {
     AdminClient controllers = cluster.admin().withTimeout(PATIENCE);
+    Roll roll =
+        Roll.take(() -> controllers.status().join(), () -> controllers.expiredServers().join());
+    if (roll == null) {
+      return List.of("a cache server has just lost its lease");
+    }
     try (var caller = new Caller<>(cluster.network(), UsersQuery.PROTOCOL, cluster.loop())) {
       List<CompletableFuture<@Nullable String>> asked = new ArrayList<>();
-      for (var live : controllers.status().join().servers()) {
+      for (var live : roll.live()) {
         asked.add(ask(caller, live.name(), live.address(), wanted));
       }
-      controllers.expiredServers().join().parallelStream()
+      roll.expired().parallelStream()
           .filter(expired -> !isClosed(expired.address()))
           .map(expired -> ask(caller, expired.name(), expired.address(), wanted))
           .forEachOrdered(asked::add);
