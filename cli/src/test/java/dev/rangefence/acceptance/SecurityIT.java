@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
@@ -22,6 +23,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.linked.Health;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.NettyNetwork;
@@ -44,6 +46,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Who may do what, in a cluster with TLS. */
 class SecurityIT {
@@ -277,6 +281,31 @@ class SecurityIT {
       Files.copy(KEYRING.of(Role.CACHE).users(), copy.resolve("users"), REPLACE_EXISTING);
       ADMIN.ok("user", "confirm");
       assertThat(letsIn(Address.loopback(port.port(0)), lodger)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the controllers forget a server that has left, and it is not asked",
+      withExceptions = AssertionFailedError.class)
+  void aRemovalFailsWhileADrainedLinkedServerHasAnOlderList(@TempDir Path copy) throws IOException {
+    ADMIN.ok("user", "add", "straggler", "--rights", "read");
+    Security straggler = KEYRING.ofUser("straggler").forClient();
+    PathUtils.copyDirectory(KEYRING.of(Role.CACHE).path(), copy);
+    try (ReservedPorts port = ReservedPorts.any(1);
+        LinkedCache linked =
+            LinkedCache.builder("drained", Address.loopback(port.port(0)).toString())
+                .cluster(CLUSTER.name())
+                .tls(copy)
+                .join(CACHE.toString())) {
+      assumeTrue(Waiting.until(PATIENCE, () -> linked.health().state() == Health.State.UP));
+      assumeTrue(succeeds(linked.drain()));
+
+      int exit = ADMIN.run("user", "remove", "straggler").exit();
+
+      assertThat(exit == 0 && letsIn(Address.loopback(port.port(0)), straggler))
+          .as("the command succeeded, and the user still gets in")
+          .isFalse();
     }
   }
 
