@@ -29,7 +29,10 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.ReservedPorts;
+import dev.rangefence.node.http.HttpEndpoint;
+import dev.rangefence.node.http.Response;
 import dev.rangefence.node.security.TlsFolder;
+import dev.rangefence.node.security.UsersFile;
 import dev.rangefence.store.replicated.StorageMessage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -318,6 +321,27 @@ class SecurityIT {
 
     Cli.rangefence().with("RANGEFENCE_DIR", copy).run(confirm).fails(4, "--connect");
     as("watcher").ok(confirm);
+  }
+
+  /** No certificate names 127.0.0.2, as none names a pod's address. */
+  @Test
+  void aNodeThatListensBeyondLoopbackConfirmsIfItIsOfThisKeyring(@TempDir Path folder)
+      throws IOException {
+    Keyring foreign = new Keyring(folder);
+    foreign.issueCertificates(List.of(), Duration.ofDays(1));
+    try (var ours = new HttpEndpoint(KEYRING.of(Role.GATEWAY).forNode(Role.GATEWAY));
+        var theirs = new HttpEndpoint(foreign.of(Role.GATEWAY).forNode(Role.GATEWAY))) {
+      ADMIN.ok("user", "confirm", "--nodes", showUsersEverywhere(ours));
+      ADMIN
+          .run("user", "confirm", "--nodes", showUsersEverywhere(theirs), "--timeout=1s")
+          .fails(4, "does not say");
+    }
+  }
+
+  private static Address showUsersEverywhere(HttpEndpoint http) throws IOException {
+    String fingerprint = UsersFile.fingerprint(KEYRING.users());
+    http.serve(UsersFile.PAGE, HttpEndpoint.Audience.ANYONE, () -> Response.text(200, fingerprint));
+    return new Address("127.0.0.2", http.listen(new Address("0.0.0.0", 0)).port());
   }
 
   private static boolean letsIn(Address node, Security login) {

@@ -7,16 +7,14 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.node.security.UsersFile;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
 import java.net.URI;
-import java.net.URLConnection;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +30,6 @@ import picocli.CommandLine.Option;
  * controllers name those.
  */
 final class NodesOption {
-  private static final int ANSWER_MILLIS = 2000;
-  private static final int MAX_ANSWER_BYTES = 128;
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   @Option(
@@ -54,8 +50,9 @@ final class NodesOption {
   /** Null if they are not known. Ask before a change, so that a wrong address changes nothing. */
   @Nullable List<URI> of(Keyring keyring) {
     if (given != null) {
+      // Only on loopback does a node with certificates take plain HTTP.
       return Address.parseList(given).stream()
-          .map(node -> URI.create("http://" + node + UsersFile.PAGE))
+          .map(node -> URI.create("https://" + node + UsersFile.PAGE))
           .toList();
     }
     LocalCluster local = localClusterOf(keyring);
@@ -159,14 +156,9 @@ final class NodesOption {
   private static @Nullable String objection(Keyring keyring, URI node) {
     try {
       String wanted = UsersFile.fingerprint(keyring.users());
-      URLConnection request = node.toURL().openConnection(Proxy.NO_PROXY);
-      request.setConnectTimeout(ANSWER_MILLIS);
-      request.setReadTimeout(ANSWER_MILLIS);
-      try (InputStream body = request.getInputStream()) {
-        String answer = new String(body.readNBytes(MAX_ANSWER_BYTES), StandardCharsets.UTF_8);
-        return answer.strip().equals(wanted) ? null : "has another";
-      }
-    } catch (IOException e) {
+      Path authority = keyring.of(Role.CACHE).authority();
+      return UsersPage.fetch(node, authority).equals(wanted) ? null : "has another";
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       return "does not say which it has (" + e + ")";
     }
   }
