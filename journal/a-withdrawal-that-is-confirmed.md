@@ -33,10 +33,22 @@ They have no HTTP port, so at first the command exited with 0 while one of them 
 The login is used only after the named nodes have the list, so the admin's own new secret works. Whoever removes the admin passes another user's `--credentials`.
 A server whose lease has run out is asked too, since a paused one wakes with its old file. Only a refused connection excuses it, so a host that has vanished keeps the command at 4 for the hour in which the controllers remember it.
 
+## An independent test
+
+It ran the four commands on real processes: local and hand-made clusters, linked servers that were stale, paused, drained or killed, and an upgrade from 0.4.1. It found three defects.
+
+| Defect | Why we had missed it | Now |
+|---|---|---|
+| `--nodes` could never succeed on separate machines. It asked in plain HTTP, which a node with certificates takes only on loopback | Every test, and the audit's deployment, listened on loopback | It asks over HTTPS. The keyring's authority must have signed, but need not have named the host |
+| A paused server that woke between the questions for the live and the expired servers was in neither list. With a round trip of 0.4 s to the controller, three aimed tries gave exit code 0 | We took the two lists to be of one instant | The expired come first, and the round is repeated if a lease ran out meanwhile. The other order alone would miss that server instead |
+| After `drain()`, the controllers forget a linked server, but it answers from storage. With an old file, it gave a removed user a value after exit code 0 | We thought that a server which has left is gone | Open. Closing its port is one line, but a drained process may join a restored cluster, and would then hold a lease that nobody can use. We did not try that |
+
+The commands exit with 4 before `create`, while a node runs 0.4.1, after removing the `admin` whose login they use, and while another program has a dead server's port. The manual and the changelog now say the first and the third too. Kubernetes was not tried.
+
 ## What is left
 
-A gateway, storage node or controller that the operator leaves out is not asked. Nor is a node that starts later with an old file, or a cache server that has had no lease for over an hour.
+A gateway, storage node or controller that the operator leaves out is not asked. Nor is a node that starts later with an old file, or a cache server that has drained, has never had a lease, or has had none for over an hour.
 
 ## Tests
 
-`SecurityIT.aWithdrawalSucceedsOnlyOnceEveryNodeEnforcesIt` and `aRemovalFailsWhileANodeHasAnOlderList`, `aRemovalFailsWhileALinkedServerHasAnOlderList` and `aRemoteClusterConfirmsOnlyIfItsControllersNameTheCacheServers`.
+`SecurityIT.aWithdrawalSucceedsOnlyOnceEveryNodeEnforcesIt` and `aRemovalFailsWhileANodeHasAnOlderList`, `aRemovalFailsWhileALinkedServerHasAnOlderList`, `aRemoteClusterConfirmsOnlyIfItsControllersNameTheCacheServers` and `aNodeThatListensBeyondLoopbackConfirmsIfItIsOfThisKeyring`, and `CacheServerListsTest`. `aRemovalFailsWhileADrainedLinkedServerHasAnOlderList` is expected to fail.
