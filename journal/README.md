@@ -4,7 +4,7 @@ An entry records one decision or one bug. It describes the code as it was then, 
 For the product as it is today, read [the manual](../README.md#documentation).
 
 - Start with [fencing-and-leases](fencing-and-leases.md) and [snapshots-by-ages](snapshots-by-ages.md).
-- Each entry in [bugs](bugs) says how a bug showed, what caused it, how it was fixed and which test shows it.
+- Each entry in [bugs](bugs) says how a bug showed, what caused it, how it was fixed and which test shows it. [Their index](bugs/README.md) gives each one's status today.
 - A *shipped* entry describes a decision that went into the product, and a *record* a test or a measurement. One that is *not shipped* describes code that is only in the history. [Starting from the release](starting-from-the-release.md) says why.
 - Models wrote the code, the tests and this journal. The testers, reviewers and trial users that it names were models too.
 
