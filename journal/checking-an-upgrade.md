@@ -51,3 +51,4 @@ It takes about eight minutes on four busy cores. It loads PostgreSQL from a dump
 We feared that the files would age, since a backup is overdue after 26 hours. With the nodes' clocks 400 days back on storage nodes, and 400 days ahead on PostgreSQL, the files of 0.4.1 opened and took writes. Release 0.4.1 then opened them again, as it must before `finish-upgrade`.
 
 A starved `verify upgrade` once stopped halfway, and reported 4,364 stale reads. The scenario had added the old clients' history only at its end, so the checker knew none of their writes. It now adds it in any case.
+That seed then ran three more times. Twice other work shared its fourteen cores: every answer was right, but reads failed, a lease ran out, and a key was out for 54 and 39 s. On those cores alone it passed with no failed operation, and so did one run on PostgreSQL.
