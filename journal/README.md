@@ -340,6 +340,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Testing ff962eb8, and the last fixes of 0.4.1](testing-the-last-fixes-of-0.4.1.md) | Record |
 | [A review of the tests that changed since 0.4.0](a-review-of-the-tests-since-0.4.0.md) | Record |
 | [What became of the bugs of 0.4.0](what-became-of-the-bugs-of-0.4.0.md) | Record |
+| [The scripts of the old bugs, run on 0.5.0](the-old-bugs-scripts-on-0.5.0.md) | Record |
 | [Where the missed limits went](where-the-missed-limits-went.md) | Record |
 | [A test run that starts with Maven](a-test-run-that-starts-with-maven.md) | Shipped |
 

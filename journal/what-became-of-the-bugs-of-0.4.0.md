@@ -3,6 +3,7 @@
 Status: a record, of 0.4.1. The verdicts are model-labelled.
 
 Independent tests and a review of this journal listed the bugs of d90e64cd. This entry gives each a verdict. The bugs that later tests found have their own entries in [bugs](bugs), and [the README](../README.md#known-issues) lists all that are open.
+Their scripts [ran again on 0.5.0](the-old-bugs-scripts-on-0.5.0.md).
 
 ## Fronted tables
 
