@@ -90,7 +90,11 @@ The second row had a lower burst p99 than the first in all five pairs of neighbo
 
 **The rate per core did not rise.** The servers had an eighth fewer requests and twice the data, and took as much CPU.
 Their cost also fell in one step, from 385 µs in the first twelve turns to 303 in the last eight, which makes 1.24 and 1.38 times memcached's rate. We did not trace that.
-By the end their heap had reached its limit of 31 GB. The process of 100 servers sets no soft limit, as a real server does, so until then it allocates on pages that it has never touched. Try that first.
+By the end their heap had reached its limit of 31 GB. The process of 100 servers sets no soft limit, as a real server does, so until then it allocates on pages that it has never touched.
+
+We tried that later, with 20 servers and 1,000 queries a second on a crowded machine, in one run each. The heap grew by 18 to 28 MB a second, with about 6,000 page faults. With `--jvm cache=-XX:SoftMaxHeapSize=512m` it stood still.
+A program that only makes 3 GB of garbage took 1.7 to 2.0 s of kernel time without a limit and 0.2 s with one, in three alternating pairs. At that price the growth costs about 13 µs a query.
+So the benchmark does charge us for something that a real server stops paying, but on that machine it is a sixth of the step. Without the whole step, the rate is still 1.38 times memcached's. We left the benchmark as it is, since we could not time the change at full size.
 
 ## Light clients
 

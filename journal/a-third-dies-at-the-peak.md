@@ -1,6 +1,6 @@
 # A third of the servers die at the peak
 
-Status: one fix shipped, and **the aim for a kill is missed.** Evidence: the seeded simulation alone, whose prices are many times a real machine's. Commit 30b4a906 has the two programs that print these figures.
+Status: one fix shipped, and **the aim for a kill is missed.** Evidence: the seeded simulation alone, whose prices are many times a real machine's. Commit 15346fbe has the two programs that print these figures.
 
 ## The problem
 
