@@ -390,4 +390,5 @@ These designs were built or begun, and left out.
 | Direct writes to the log | 3db8a614 | [what-a-write-costs-beside-the-floor](what-a-write-costs-beside-the-floor.md) |
 | Expanding values outside the lock, never measured | 68df83ca | [compression-as-a-switch](compression-as-a-switch.md) |
 | Keeping links through a stall | cb6b6eb8 | [what-a-backup-read-costs](what-a-backup-read-costs.md) |
+| Switches for read spacing, a script that times two builds in turn, and counts of what follows a kill | 15346fbe | [repeaters-on-full-cores](repeaters-on-full-cores.md), [a-third-dies-at-the-peak](a-third-dies-at-the-peak.md) |
 | Large frames in turns, polling within a fan-out, and a log of long turns | 501d1f1a, 57766d7e, 6fd13189 | [the-ordinary-tail](the-ordinary-tail.md) |

@@ -88,6 +88,37 @@ We ran three builds side by side with one seed, each on cores of its own that we
 - At a load that its owner can take alone, `one-key` gains nothing from a second server, and the servers spend a third more CPU.
 - Riding to the owner had the higher p99 in seven of eight runs.
 
+Seven more runs of `revoke` followed. The builds did not take turns, and their cores were not drawn fairly.
+
+| Query p99, ms | Runs | Median |
+|---|---|---|
+| Before | 2.21; 1.42; 1.66; 1.52; 1.68; 1.41; 1.38 | 1.5 |
+| Now | 2.64; 1.85; 2.17; 4.74; 1.37; 1.03; 1.07 | 1.9 |
+| Now, with no repeaters | 2.08; 1.64; 4.42; 1.44; 1.39; 1.28; 1.20 | 1.4 |
+
+### `revoke`, in turns
+
+Then 83192d51 and 15346fbe took turns on a quiet machine of 32 AMD EPYC cores, with the script in the latter. Two clusters ran at a time on 12 cores each, beside the runs of `permissions` [below](#spacing). Each seed had the same cores in both builds.
+
+    bin/rangefence bench revoke --objects 40000 --copy-share 0.025 --rate 4000 --warm-up 20s --duration 8s --then 4000,4000 --seed N
+
+That is a fifth of the usual data, with the usual room for copies. Semicolons separate a run's three steps of 8 s. No answer was stale or torn, and nothing failed.
+
+| Seed | Query p99 before, ms | Now | Server µs a query before | Now | Local reads before, % | Now |
+|---|---|---|---|---|---|---|
+| 1 | 2.7; 1.6; 1.4 | 2.5; 1.7; 1.8 | 173; 154; 153 | 169; 156; 172 | 16; 19; 22 | 7.7; 9.8; 12 |
+| 2 | 1.6; 1.4; 0.92 | 2.5; 1.5; 1.1 | 155; 157; 142 | 172; 168; 146 | 11; 15; 19 | 12; 15; 18 |
+| 3 | 2.1; 1.4; 1.6 | 3.2; **117**; 1.4 | 154; 146; 151 | 197; 181; 156 | 25; 26; 27 | 21; 23; 25 |
+| 4 | 2.1; 1.9; 1.4 | 2.5; 4.5; 1.3 | 166; 150; 139 | 179; 185; 146 | 20; 23; 25 | 15; 20; 22 |
+
+- **The loss shows in a cluster's first 36 s of reads, and not in the 8 s after them.** The new build had the higher p99 in seven of the first eight steps. In the last step the medians are both 1.4 ms. Over all twelve they are 1.6 and 2.1.
+- Its servers used more CPU in 11 steps of 12: by 12% over the first two steps, and by 6% in the last.
+- Both builds are still getting quicker throughout, as their code is compiled and their clients earn leases. The new build's runs also ended 8 to 12 s sooner, so its processes were that much younger when they were timed.
+- With three seeds, fewer reads were local. That fits [the first cause above](#full-cores), that a crowd asks for leases later. But seed 2 lost no local reads, and was slower too. **So the cause is not proven,** and we changed nothing.
+- The 117 ms and the 4.5 ms came in the same step of two separate clusters, and in both the generators began over 2% of the queries late, against 0.7% at most otherwise. That points at the machine, although its host took no time. We did not trace it, and the old build had no such step.
+
+There was no time for a third round, or for `flash` and `catalog`. A first try with three clusters of full size was void: the host withheld up to 58% of the time, and 19 of 24 runs did not end within two minutes.
+
 ## The onset
 
 Another change shifted the simulation's schedule, and the first second of a crowd in `FanOutTest` then had a p99 of 172 ms, where 150 is allowed. It has 300 clients, 8 servers of 8,800 messages a second, and a write every 3 ms.
@@ -134,3 +165,18 @@ We tried them again in the simulation, with the switches of commit 64626046.
 - **Warranties stay.** Their case is many rewritten keys in one query, of which none is crowded. Without them the queue never ends.
 - **Rests stay, narrowly.** For a crowd they gain readers little, and raise the write p99 by a quarter or more. But one stall of three lasted without them.
 - **Spacing** acts only where one client sends a server thousands of reads a second, which is no crowd, so repeaters do not replace it. The simulation has no CPU time, and cannot try it.
+
+### Spacing
+
+So we tried it on real processes, with a switch in 15346fbe, in two alternating pairs on 8 cores. `one-key` cannot show it: each of its clients makes 27 queries a second.
+
+    bin/rangefence bench permissions --objects 100000 --rate 200000 --warm-up 20s --duration 8s --then 200000,100000
+
+| Queries a second | Spacing | Server µs a query | Client µs a query | Query p50, ms | Query p99, ms |
+|---|---|---|---|---|---|
+| 200,000, two steps a run | Without | 8.3; 8.4; 7.7; 7.9 | 9.8; 9.7; 9.7; 9.9 | 1.0; 0.62; 1.1; 1.0 | 94; 45; 55; 160 |
+| | With | 6.8; 6.2; 6.9; 6.2 | 9.6; 9.5; 9.4; 9.4 | 1.1; 1.0; 1.0; 0.96 | 65; 111; 85; 54 |
+| 100,000 | Without | 17; 16 | 19; 19 | 0.19; 0.22 | 4.8; 4.0 |
+| | With | 17; 17 | 19; 19 | 0.23; 0.23 | 6.0; 4.4 |
+
+**Spacing stays.** At the higher load it saves the servers a fifth of their CPU, which is 12% more queries per core, [as when it was built](fewer-messages.md). The clients' two cores were full there, so those tails say nothing. At half of that load it saves nothing.

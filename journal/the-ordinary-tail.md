@@ -57,6 +57,14 @@ Most of that is the ageing: the earlier runs had 14 ms with shared maps and 11 w
 An independent test found that the hash of a bucket left most of its owners out. All dead versions of one bucket then shared a chain, and a move there took up to 1.7 ms in place of 5 µs. It now takes 7 to 11 µs.
 That test also compared 66 million look-ups in twin clusters with a plain array, and checked 464,000 reads under 45 faults, with no wrong answer. Thirty clients' maps took 3 MB in place of 27.
 
+## The failures in loading
+
+The 21 and 5 operations that failed before the timing were of a build without [the budget for writes](a-budget-for-writes.md), which ended the starving of equal writers in a cold cluster.
+With it, nothing failed in four runs of `revoke` with 320 clients on a quiet host. We did not run `catalog` and `flash` on one again.
+
+On a host that withheld CPU time, loading still failed in both builds. `catalog` with 300 clients had 24 failures at ad8adc9a and 1,070 at 83192d51, and `flash` needed a second pass for 281 and 1,787 keys. Those are single runs.
+Nearly all the messages that we saw were of writes that were refused as `OVERLOADED`. By our reading, the loader keeps up to 512 writes open while most are quick, so those of one slow server or group can wait longer than the 1 s that a server lets them.
+
 ## Not kept
 
 | | Result |
