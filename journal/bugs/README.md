@@ -22,7 +22,7 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [A resent pipeline that arrives in pieces can undo a revocation](a-large-resent-pipeline-passes-for-new.md) | Open | With plain writes on. The guards that it describes are gone | `PlainWriteHazardsTest` |
 | [The resent rest of a `MULTI` is applied in part](the-resent-rest-of-a-multi-is-applied-in-part.md) | Partly open | With plain writes on, if a program writes inside `MULTI` despite the errors | `PlainWriteHazardsTest` |
 | [A restart of the gateway let a transaction commit without its `WATCH`](restart-loses-a-watch.md) | Partly open | `WATCH` is gone. The rest of a cut `MULTI` can still be applied, and Spring on Jedis or an old Lettuce hides a refusal | `PlainWriteHazardsTest` |
-| [A running client followed an empty cluster](a-client-follows-an-empty-cluster.md) | Partly open | A copy that was restored in place, given up and started again is followed. So is an import that fills a restore which wrote nothing, which has no test | `ClusterTrackerTest` |
+| [A running client followed an empty cluster](a-client-follows-an-empty-cluster.md) | Partly open | A copy that was restored in place, given up and started again is followed. So is an import that fills a restore which wrote nothing | `ClusterTrackerTest`, `CreateIT` |
 | [A cluster that was created by mistake goes on beside the data](a-mistaken-cluster-goes-on-beside-the-data.md) | Partly open | If 0.4.0 or earlier created it, or its clocks were set far back beside an older or relabelled cluster | `PredecessorStoriesTest` |
 | [A group without keys hid a rollback until `gone-after`](a-keyless-group-hides-a-rollback.md) | Partly open | After a rollback without `relabel`, a witness that never restarted may let the replica pass. This was only read in the code | None |
 | [A closed cluster opens with two sources, or half of one](a-cluster-opens-with-two-sources.md) | Partly open | A paused load can add a key after `recover` | `ClosedClusterIT` |

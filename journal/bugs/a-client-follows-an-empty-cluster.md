@@ -38,7 +38,8 @@ Cache servers still follow an empty successor. They have promised nothing to a c
 - A client that starts after the mistake knows no better, unless it is given the id.
 - One case is now followed that the clocks refused: a copy is restored at the controllers' own addresses, the original is brought back, and then the copy is started there again. A restore of that backup would be followed as well. It is listed as open, and `ClusterTrackerTest` shows it. A rule that refuses an heir which was founded before our cluster's last sign of life would end it, but that is the comparison of clocks which refused true successors.
   A cache server follows an empty cluster that returns in the same way. Both stay bugs, and are no assumption: a founding's age by monotonic clocks would tell the cases apart. But that age must outlast the founder's restart and be relayed, which changes a stored format, the wire and `heirs.pml`. To follow nothing would end them too, at the price of restarting every process after each restore.
-- A restore that ends before it has written anything leaves an heir, which an `import` can then fill.
+- A restore that ends before it has written anything leaves an heir, which an `import` can then fill. It is listed as open, and `CreateIT` shows it.
+  We meant to have the controllers refuse the second founding word. But the origin's bits are random in an id that is no heir's, so nothing shows that an id is one. Fixed bits for those would refuse the loads of PostgreSQL, whose id is drawn earlier, and of clusters that are closed today. The origin would have to be stored.
 
 ## Tests
 

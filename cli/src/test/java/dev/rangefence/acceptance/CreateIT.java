@@ -9,6 +9,7 @@ import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A cluster is founded only on an operator's word (I8). */
 class CreateIT {
@@ -78,6 +81,23 @@ class CreateIT {
       Eventually.passes(() ->
           assertThatCode(() -> assertThat(client.get(ban).found()).isTrue())
               .doesNotThrowAnyException());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an id does not show that it is an heir's, so an import cannot refuse it",
+      withExceptions = AssertionFailedError.class)
+  void anImportDoesNotInheritTheClientsOfARestoreThatWroteNothing() throws IOException {
+    ClusterId origin = new ClusterId(1, 2);
+    Path lines = Files.writeString(folder.resolve("keys"), "{\"key\": \"a\", \"value\": \"b\"}\n");
+    try (LocalCluster cluster = LocalCluster.temporaryClosed(SMALL)) {
+      cluster.admin().create(true, origin).join(); // A restore's first step.
+
+      int exit = Cli.on(cluster).run("import", lines).exit();
+
+      ClusterId id = ClusterId.parse(cluster.access().clusterId().orElseThrow());
+      assertThat(exit == 0 && id.isHeirOf(origin)).as("opened as an heir").isFalse();
     }
   }
 
