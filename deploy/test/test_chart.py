@@ -2,7 +2,6 @@ import contextlib
 import json
 import os
 import re
-import socket
 import subprocess
 import sys
 import tomllib
@@ -82,9 +81,7 @@ def install_and_roll(namespace: Namespace, **values: object) -> None:
 
 
 def run_a_service_beside_the_manuals_gateway(namespace: Namespace) -> None:
-    """Pods share this machine's 127.0.0.1, so the gateway gets a free port there."""
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = str(free.getsockname()[1])
+    port = "5379"  # Pods share this machine's 127.0.0.1, where Redis may have 6379.
     manual = (ROOT / "docs/kubernetes.md").read_text()
     [text] = re.findall(r"^initContainers:.*?(?=```)", manual, re.DOTALL | re.MULTILINE)
     spec = yaml.safe_load(text.replace("catalog", NAMESPACE).replace("6379", port))

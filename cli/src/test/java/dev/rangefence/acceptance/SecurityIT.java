@@ -269,11 +269,14 @@ class SecurityIT {
     Security lodger = KEYRING.ofUser("lodger").forClient();
     PathUtils.copyDirectory(KEYRING.of(Role.CACHE).path(), copy);
     try (ReservedPorts port = ReservedPorts.any(1);
-        LinkedCache _ =
+        LinkedCache linked =
             LinkedCache.builder("behind", Address.loopback(port.port(0)).toString())
                 .cluster(CLUSTER.name())
                 .tls(copy)
                 .join(CACHE.toString())) {
+      assertThat(Waiting.until(PATIENCE, () -> linked.health().state() == Health.State.UP))
+          .isTrue();
+
       int exit = ADMIN.run("user", "remove", "lodger").exit();
 
       assertThat(exit == 0 && letsIn(Address.loopback(port.port(0)), lodger))
