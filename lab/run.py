@@ -10,7 +10,7 @@ CORES = sorted(os.sched_getaffinity(0))
 
 
 def floor(rate, seconds):
-    """Starts commit.c, which waits for two disks as we do. The result gives its p50 and p99."""
+    """Starts commit.c, which here waits for all three disks. The result gives its p50 and p99."""
     if not os.path.exists(WORK + "/floor"):
         subprocess.run(["cc", "-O2", "-march=native", "-o", WORK + "/floor", *glob.glob(os.environ.get("SOURCES", ROOT) + "/testing/tools/src/main/**/commit.c", recursive=True), "-lm"], check=True)
     proc = subprocess.Popen([WORK + "/floor", "--dir", WORK, f"--rate={rate}", "--size=200", f"--seconds={seconds}", "--acks=3"], stdout=subprocess.PIPE)
