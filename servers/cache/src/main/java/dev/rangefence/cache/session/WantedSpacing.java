@@ -14,6 +14,7 @@ final class WantedSpacing {
   private static final double EASY = 0.35;
 
   private long reviewedNanos;
+  static final boolean NO = System.getenv("TRIAL_NO_SPACING") != null;
   private long cpuNanos;
   private long spacingNanos;
 
@@ -26,7 +27,7 @@ final class WantedSpacing {
       reviewedNanos = nowNanos;
       review((double) usedNanos / elapsedNanos);
     }
-    return spacingNanos;
+    return NO ? 0 : spacingNanos;
   }
 
   private void review(double busy) {
