@@ -328,6 +328,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [A long run of chaos: its memory, and steps of the wall clock](long-chaos.md) | Partly shipped |
 | [Checking the promises a second way](independent-audit.md) | Partly shipped |
 | [An independent check of 0.4.0](independent-check-of-0.4.0.md) | Record |
+| [An independent check of 0.5.0](independent-check-of-0.5.0.md) | Record |
 | [Where the manual was weaker than the promises](checking-the-manual.md) | Record |
 | [A test run in lanes](a-test-run-in-lanes.md) | Record |
 | [A shorter build](a-shorter-build.md) | Not shipped |
