@@ -4,7 +4,7 @@
 
   <groupId>dev.rangefence</groupId>
   <artifactId>rangefence</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A sharded write-through cache whose reads are always as fresh as storage.</description>
 

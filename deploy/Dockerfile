@@ -1,4 +1,4 @@
-# From the folder of the archive: docker build -f deploy/Dockerfile -t rangefence:0.5.0 .
+# From the folder of the archive: docker build -f deploy/Dockerfile -t rangefence:0.6.0 .
 FROM eclipse-temurin:25-jdk
 COPY bin /opt/rangefence/bin
 COPY conf /opt/rangefence/conf

@@ -1,5 +1,5 @@
 # An image that you have built from deploy/Dockerfile. A role's own `image` wins over it.
-image: rangefence:0.5.0
+image: rangefence:0.6.0
 imagePullSecrets: []
 
 # With an address, the data lives in PostgreSQL, and there are no storage nodes.

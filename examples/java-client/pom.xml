@@ -17,7 +17,7 @@
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
   </dependencies>
 

@@ -36,7 +36,7 @@ class ScenariosIT {
       List.of("stalled-write", "churn", "guard-loss", "controller-outage", "upgrade");
 
   /** The commit from which {@code upgrade} starts. Each release puts the one before it here. */
-  private static final String LAST_RELEASE = "a18392f2";
+  private static final String LAST_RELEASE = "28ed745a";
 
   /** Mixed releases, overloaded. Every answer must be right, but reads may fail: a known issue. */
   private static final Play STARVED_UPGRADE = new Play("upgrade", false, USUAL_CORES);

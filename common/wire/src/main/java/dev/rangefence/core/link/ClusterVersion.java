@@ -10,10 +10,11 @@ public enum ClusterVersion {
   V0_3,
   /** Adds compressed values. */
   V0_4,
-  V0_5;
+  V0_5,
+  V0_6;
 
   /** That of this release. */
-  public static final ClusterVersion CURRENT = V0_5;
+  public static final ClusterVersion CURRENT = V0_6;
 
   public boolean isAtLeast(ClusterVersion other) {
     return compareTo(other) >= 0;
