@@ -204,7 +204,8 @@ public final class LocalPostgres implements AutoCloseable {
     }
   }
 
-  private static Optional<Path> programs() {
+  /** The folder with the server's programs. */
+  public static Optional<Path> programs() {
     File[] versions = DEBIAN_VERSIONS.toFile().listFiles();
     return Stream.concat(
             Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))

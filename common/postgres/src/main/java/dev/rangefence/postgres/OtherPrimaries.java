@@ -61,7 +61,7 @@ final class OtherPrimaries {
   boolean mayBeUsed(Connection toPrimary, Instance found, Gate gate) throws SQLException {
     return hosts.count() == 1
         || gate.isAdmitted(found.id())
-        || AdoptionNote.allows(toPrimary, found);
+        || AdoptionNote.allows(toPrimary, found, gate.level().life());
   }
 
   /** Turns to an adopted primary that lacks nothing of {@code level}. */
@@ -91,9 +91,12 @@ final class OtherPrimaries {
     turnToOneThat(id, (_, _) -> false);
   }
 
-  /** Yields within a second whether it has found one. A later find takes effect all the same. */
+  /**
+   * Yields within a second whether it has found one. A later find takes effect all the same. A lone
+   * host is asked too, since a new login there may lead elsewhere than the open connections.
+   */
   private synchronized CompletableFuture<Boolean> turnToOneThat(ClusterId id, Question question) {
-    if (hosts.count() == 1 || !searching.isDone()) {
+    if (!searching.isDone()) {
       return completedFuture(false);
     }
     CompletableFuture<Boolean> found = new CompletableFuture<>();
@@ -121,7 +124,11 @@ final class OtherPrimaries {
 
   /** See {@link dev.rangefence.store.history.RestorableStore#adopt}. Completes on any thread. */
   CompletableFuture<Sighting> adopt(
-      String name, CommitLevel wanted, Gate gate, Inspector.Inspection<Sighting> look) {
+      String name,
+      CommitLevel wanted,
+      Gate gate,
+      ClusterId id,
+      Inspector.Inspection<Sighting> look) {
     List<Integer> meant = hosts.named(name);
     if (meant.stream().map(hosts::nameOf).distinct().count() != 1) {
       String all = IntStream.range(0, hosts.count()).mapToObj(hosts::nameOf).collect(joining(", "));
@@ -134,9 +141,10 @@ final class OtherPrimaries {
             SessionSettings.apply(connection);
             Sighting seen = History.compare(connection, look.run(connection), wanted);
             if (seen instanceof Instance found) {
-              AdoptionNote.write(connection, found.id());
+              AdoptionNote.write(connection, found.id(), wanted.life());
               if (found.inLifeOf(wanted).objection(wanted) == null || gate.isRefused()) {
                 adopted = found.id();
+                withdrawFromOthers(found, id);
                 if (!hosts.nameInUse().equals(hosts.nameOf(host))) {
                   turnTo(host);
                 }
@@ -148,6 +156,25 @@ final class OtherPrimaries {
           }
         },
         threads);
+  }
+
+  /** Nothing waits for it: the notes of hosts that are out of reach end with the next life. */
+  private void withdrawFromOthers(Instance chosen, ClusterId id) {
+    IntStream.range(0, hosts.count())
+        .forEach(host -> threads.execute(() -> withdrawUnless(chosen, host, id)));
+  }
+
+  private void withdrawUnless(Instance chosen, int host, ClusterId id) {
+    try (Connection connection = hosts.connectTo(host)) {
+      SessionSettings.apply(connection);
+      if (History.lookOnce(connection, id) instanceof Instance found
+          && found.lineage() != chosen.lineage()
+          && adopted == chosen.id()) {
+        AdoptionNote.withdraw(connection);
+      }
+    } catch (SQLException downOrAStandby) {
+      // It is no primary just now.
+    }
   }
 
   private void ask(int host, ClusterId id, Question question, CompletableFuture<Boolean> turned) {
@@ -163,7 +190,7 @@ final class OtherPrimaries {
       }
     } catch (SQLException downOrAStandby) {
       primaries.remove(hosts.nameOf(host));
-      if (IS_A_STANDBY.equals(downOrAStandby.getSQLState())) {
+      if (hosts.count() > 1 && IS_A_STANDBY.equals(downOrAStandby.getSQLState())) {
         replayed = HostSurvey.levelOfStandby(hosts, host, id);
       }
     }

@@ -44,6 +44,7 @@ public final class PostgresStorage implements ExternalStorage {
 
   final Inspector inspector;
   final Standbys standbys;
+  final NameCheck name;
 
   private final String cluster;
   private final Hosts pooled;
@@ -61,15 +62,16 @@ public final class PostgresStorage implements ExternalStorage {
     pooled = Connections.to(url, password);
     inspected = Connections.forInspector(url, password);
     Connections.overriddenIn(url)
-        .forEach(name ->
+        .forEach(setting ->
             LOG.log(
                 Level.WARNING,
                 "the store's address sets %s, which has no effect: Rangefence chooses it itself"
-                    .formatted(name)));
+                    .formatted(setting)));
     pooled.learnWith(inspected);
     inspector = new Inspector(inspected);
     standbys = new Standbys(inspected);
     others = new OtherPrimaries(inspected, this::reconnect);
+    name = new NameCheck(inspected, this::reconnect);
     tie = tie(ClusterId.draw(new SecureRandom(), System.currentTimeMillis()));
   }
 
@@ -200,6 +202,39 @@ public final class PostgresStorage implements ExternalStorage {
   }
 
   @Override
+  public CompletableFuture<Boolean> isACopy() {
+    return PostgresStore.orUnavailable(
+        inspector.submit(connection -> Home.isACopy(connection, inspected)), Runnable::run);
+  }
+
+  @Override
+  public CompletableFuture<ClusterId> relabelIfACopy(ClusterId fresh) {
+    ClusterId id = tie.id();
+    return PostgresStore.orUnavailable(
+        others
+            .turnToLatest(id)
+            .thenCompose(_ -> inspector.submit(connection -> relabel(connection, id, fresh))),
+        Runnable::run);
+  }
+
+  /** Among several hosts, a dump that nobody has adopted may be a drill's, beside the primary. */
+  private ClusterId relabel(Connection connection, ClusterId id, ClusterId fresh)
+      throws SQLException {
+    if (!Home.isACopy(connection, inspected)) {
+      return id;
+    }
+    Sighting seen = examine(connection, id);
+    if (!(seen instanceof Sighting.Instance found)) {
+      throw new UnfitDatabaseException(
+          seen instanceof Sighting.Unreachable(String why, _)
+              ? why
+              : String.valueOf(seen.objection(CommitLevel.NONE)));
+    }
+    Home.makeTheirOwn(connection, inspected, found.id(), fresh);
+    return fresh;
+  }
+
+  @Override
   public Function<BackupMessage.ToGroup, CompletableFuture<BackupMessage>> views(Loop loop) {
     return new SnapshotViews(pooled, new PostgresStore(this, loop), loop)::answer;
   }
@@ -275,7 +310,7 @@ public final class PostgresStorage implements ExternalStorage {
   CompletableFuture<Sighting> adopt(String host, CommitLevel wanted) {
     ClusterId id = tie.id();
     return others.adopt(
-        host, wanted, lanes().gate, connection -> History.look(connection, cluster, id));
+        host, wanted, lanes().gate, id, connection -> History.look(connection, cluster, id));
   }
 
   Optional<String> standbyWith(CommitLevel level) {
@@ -283,7 +318,14 @@ public final class PostgresStorage implements ExternalStorage {
   }
 
   /** On the inspector's thread. */
+  void noteInUse(Connection connection, long instance) throws SQLException {
+    AdoptionNote.write(connection, instance, 0);
+    Home.note(connection, inspected, instance);
+  }
+
+  /** On the inspector's thread. */
   void reviewCommits(Connection connection, long instance) throws SQLException {
+    name.review(connection, instance);
     CommitWatch commits = lanes().commits;
     commits.review(connection, instance);
     if (commits.isStalled()) {
@@ -366,6 +408,13 @@ public final class PostgresStorage implements ExternalStorage {
   private Sighting unadopted(Connection connection, Sighting.Instance found) throws SQLException {
     String host = Hosts.nameOf(connection);
     CommitLevel wanted = lanes().gate.level();
+    if (found.level().life() < wanted.life()) {
+      return new Sighting.Unreachable(
+          ("%s is a former primary, which lacks all writes since another took over. Bring that one"
+                  + " back. Only if it is gone for good, run 'rangefence adopt %s'%s")
+              .formatted(host, host, others.adviceOnRivals()),
+          true);
+    }
     boolean lacks =
         History.compare(connection, found, wanted).inLifeOf(wanted).objection(wanted) != null;
     return new Sighting.Unreachable(
@@ -396,7 +445,7 @@ public final class PostgresStorage implements ExternalStorage {
             gate, () -> Connections.pool(pooled, Lanes.CONNECTIONS), inspector::connectFailure);
     Lanes lanes = new Lanes(gate, sessions, this::toValue);
     gate.reportStallsBy(
-        () -> lanes.commits.isStalled() ? Optional.of(describeStall()) : Optional.empty());
+        () -> lanes.commits.isStalled() ? Optional.of(describeStall()) : name.problem());
     return new Tie(id, lanes);
   }
 }

@@ -237,7 +237,7 @@ final class PostgresStore implements RestorableStore {
     return storage
         .inspector
         .submit(connection -> {
-          AdoptionNote.write(connection, instance);
+          storage.noteInUse(connection, instance);
           storage.standbys.proveWait(connection, instance);
           return commit.run(connection);
         })
@@ -258,11 +258,16 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> isStillNamed(long instance) {
+    return storage.name.confirm(instance).thenApplyAsync(Function.identity(), loop);
+  }
+
+  @Override
   public void review(long instance) {
     storage.inspector.submit(connection -> {
       if (History.isAt(connection, instance)) {
         storage.reviewCommits(connection, instance);
-        AdoptionNote.write(connection, instance);
+        storage.noteInUse(connection, instance);
       }
       return History.reviewStandbys(connection, instance);
     });

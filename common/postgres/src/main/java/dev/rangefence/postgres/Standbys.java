@@ -57,6 +57,13 @@ final class Standbys {
     return first(toPrimary, ARE_MISSING).equals("true");
   }
 
+  static boolean hasHadOne(Connection toPrimary) throws SQLException {
+    return first(
+            toPrimary,
+            "select (had_standby or rangefence.followers() > 0)::text from rangefence.meta")
+        .equals("true");
+  }
+
   static int awaitedBy(Connection toPrimary) throws SQLException {
     return Integer.parseInt(first(toPrimary, "select rangefence.awaited_standbys()"));
   }

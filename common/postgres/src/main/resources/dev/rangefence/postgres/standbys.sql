@@ -26,7 +26,7 @@ end $$;
 -- But a restore takes tokens back, so a former database can have leapt over its successor's count.
 -- Each count that slot 0 leaves therefore stays, as a row of slot -1 (H3).
 -- All counts stay too, in the slots from -64 down, which Accounts.java explains (H10).
--- Only earlier releases used slots -3 and -4. Slot -5 is explained in AdoptionNote.java.
+-- Only earlier releases used slots -3 and -4. AdoptionNote.java explains -5 and -6, and Home.java -7.
 create or replace function rangefence.record_admission(token bigint) returns void
 language plpgsql as $$
 declare

@@ -14,6 +14,7 @@ final class Relay implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 50, LOOPBACK);
   private final Duration delay;
+  private volatile int serverPort;
 
   /** Connections share the hold that was current when they opened. */
   private volatile Hold current = new Hold();
@@ -40,11 +41,17 @@ final class Relay implements AutoCloseable {
   /** Whatever is sent takes {@code delay}, in each direction. */
   Relay(int serverPort, Duration delay) throws IOException {
     this.delay = delay;
-    Thread.startVirtualThread(() -> accept(serverPort));
+    this.serverPort = serverPort;
+    Thread.startVirtualThread(this::accept);
   }
 
   int port() {
     return listener.getLocalPort();
+  }
+
+  /** As a name does that moves: the open connections stay where they are. */
+  void leadNewConnectionsTo(int port) {
+    serverPort = port;
   }
 
   /** New connections work as before. */
@@ -60,7 +67,7 @@ final class Relay implements AutoCloseable {
     return current;
   }
 
-  private void accept(int serverPort) {
+  private void accept() {
     try {
       while (!listener.isClosed()) {
         Socket client = listener.accept();

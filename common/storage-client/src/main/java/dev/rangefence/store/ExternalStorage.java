@@ -30,6 +30,15 @@ public interface ExternalStorage extends Store.Opener {
    */
   CompletableFuture<ClusterId> clusterId();
 
+  /** Whether storage is a copy that has its original's id (H12). Like {@link #clusterId}. */
+  CompletableFuture<Boolean> isACopy();
+
+  /**
+   * Gives a copy the id {@code fresh}, and yields the id that storage then has. It fails like
+   * {@link #clusterId}, also if storage does not have the id of {@link #belongTo}.
+   */
+  CompletableFuture<ClusterId> relabelIfACopy(ClusterId fresh);
+
   /**
    * Ties the stores that are opened from now on to {@code cluster}. While storage has another id
    * they answer no read and apply no write or install, as if it were unavailable. Until the first

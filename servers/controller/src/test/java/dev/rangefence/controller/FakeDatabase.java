@@ -53,6 +53,9 @@ final class FakeDatabase {
   /** A standby that has every commit. */
   @Nullable String wholeStandby;
 
+  /** Whether a new login would lead to another server, or to none. */
+  boolean nameHasMoved;
+
   private boolean hangs;
   private long hungAdmission;
   private long acknowledged;
@@ -380,6 +383,11 @@ final class FakeDatabase {
     public CompletableFuture<Sighting> adopt(String host, CommitLevel wanted) {
       adopted = true;
       return look().thenCompose(seen -> compare(seen, wanted));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isStillNamed(long on) {
+      return nameHasMoved ? later(() -> false) : CompletableFuture.completedFuture(true);
     }
 
     @Override

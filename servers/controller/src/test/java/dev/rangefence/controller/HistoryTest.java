@@ -51,6 +51,36 @@ class HistoryTest {
   }
 
   @Test
+  void noCommitIsAcknowledgedWhileTheNameLeadsElsewhere() {
+    start(1);
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+
+    database.nameHasMoved = true;
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isFalse();
+
+    database.nameHasMoved = false;
+    cluster.runFor(seconds(1));
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server's level does not say which of its commits were never recorded",
+      withExceptions = AssertionError.class)
+  void aWriteThatEndedAsUnknownOnAFormerPrimaryNeedsNoAcceptedLoss() {
+    start(1);
+    database.nameHasMoved = true;
+    cluster.await(database.recordedCommitFrom(owner.name()));
+
+    database.rollBack(1);
+    database.failOver();
+    database.nameHasMoved = false;
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.await(cluster.admin.loss())).isEmpty();
+  }
+
+  @Test
   void aLossThatOnlyOneSlowServerKnowsOfIsFound() {
     start(1);
     assertThat(commit(owner)).isTrue();

@@ -84,6 +84,14 @@ public interface RestorableStore extends Store {
   CompletableFuture<Sighting> adopt(String host, CommitLevel wanted);
 
   /**
+   * Whether the store's address leads to {@code instance} at some moment after this call (H11). If
+   * it leads to another, later looks turn there. It never fails.
+   */
+  default CompletableFuture<Boolean> isStillNamed(long instance) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /**
    * Finds out whether the admitted instance takes commits, for the gate's {@link Gate#problem}. It
    * also notes there under which name it is used, and whether it has had a standby (H6, H9).
    */

@@ -188,14 +188,31 @@ final class HistoryJudge {
   private void recordLevel() {
     if (!recording && !state.database().level().covers(acknowledged)) {
       recording = true;
-      term.commit(new Command.RaiseLevel(acknowledged))
-          .thenRun(() -> {
-            recording = false;
-            unrecorded.keySet().forEach(this::tellRecorded);
-            unrecorded.values().removeIf(state.database().level()::covers);
-            recordLevel();
+      CommitLevel level = acknowledged;
+      mayRecord()
+          .thenAccept(allowed -> {
+            if (allowed && !closed) {
+              term.commit(new Command.RaiseLevel(level)).thenRun(this::onRecorded);
+            } else {
+              recording = false; // The next report or tick tries again.
+            }
           });
     }
+  }
+
+  /** A record lets answers go, so none is made for a former primary (H11). In doubt none waits. */
+  private CompletableFuture<Boolean> mayRecord() {
+    long instance = state.database().id();
+    return isInDoubt() || instance == Instance.NONE.id()
+        ? CompletableFuture.completedFuture(true)
+        : store.isStillNamed(instance);
+  }
+
+  private void onRecorded() {
+    recording = false;
+    unrecorded.keySet().forEach(this::tellRecorded);
+    unrecorded.values().removeIf(state.database().level()::covers);
+    recordLevel();
   }
 
   /** Under any other ruling nothing waits, and the next one has each server report again. */

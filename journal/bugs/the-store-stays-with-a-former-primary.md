@@ -1,0 +1,13 @@
+# The PostgreSQL store acknowledged writes on a former primary
+
+Found by an independent test of 0.5.0, with real servers behind a forwarder that stood in for a name.
+
+**How it showed.** A standby was promoted and the store's only name moved to it, while the former primary ran on. A revocation was acknowledged there 41 s later, and every `/health` was up. It was gone once that host was. If the former primary was read-only, or waited for the promoted standby, no write succeeded for as long as the test watched.
+
+**Cause.** The leader looked at the database through one connection, and kept that while it answered. With one host in the address nothing ever logged in again.
+
+**Fix.** Rule H11. The leader logs in anew before it records commits, and twice a second besides. A cache server whose connection shows another instance than the admitted one now searches behind a lone name too, as it did among several. [The decision](../a-login-for-each-record.md) has the options and the cost.
+
+**Tests.** `HistoryTest.noCommitIsAcknowledgedWhileTheNameLeadsElsewhere`, the first three of `PretendersTest`, and the model `former-primaries`. In the test's read-only and synchronous variants, writes now go on 2 s after the move.
+
+**Left.** A write that reaches the former primary in the half second before the leader notices is committed there, and ends as unknown. The cluster then asks for `accept-loss`, although it acknowledged nothing that is missing.
