@@ -174,7 +174,7 @@ lose_two_disks() {
   await_nodes storage-{2,3,4} cache-{1,2,3}
 }
 
-# Runs once the recorders have stopped. The cache servers and the gateway go on, with their entries.
+# Runs once the recorders have stopped. The cache servers and the gateway outlive their cluster, and are restarted.
 restore_replicated_cluster() {
   local nodes=(controller-{4,5,6} storage-{2,3,4}) file
   say "the cluster is created anew under its cache servers, and a restore is killed halfway"
@@ -184,6 +184,9 @@ restore_replicated_cluster() {
   launch "${nodes[@]}"
   await_nodes controller-{4,5,6}
   expect_exit 3 quietly get probe:0
+  # They follow no other cluster.
+  crash cache-{1,2,3} gateway-1
+  launch cache-{1,2,3} gateway-1
 
   file=$(find "$record/backups" -name '*.values' -size +1 -print -quit)
   cp "$file" "$work/sound"

@@ -1,5 +1,7 @@
 # A running client followed an empty cluster
 
+**Outdated.** Since 0.6.0 [nothing follows a restore](../nothing-follows-a-restore.md).
+
 An independent test found it on real processes.
 
 ## How it showed

@@ -32,3 +32,12 @@ Disowning one cluster had disowned all that were founded before it, which is the
 | The fate of a group whose id is a hash of the cluster's | Chosen. The last release keeps such a point without acting on it |
 
 What 0.4.1 disowned stays disowned until another cluster is heard. Tests: `PredecessorStoriesTest`.
+
+## By the node's memory, in 0.6.0
+
+An id names no address if it is from before 0.5.0 or was relabelled, and names the wrong one if the cluster has moved. So clocks that were set back still hid the real cluster.
+
+A storage node now keeps the controllers' addresses with which it last found its cluster at work. If it is displaced at one of those, or remembers none, it says so in a second message, and the clocks do not count. A staging node that was given the wrong controllers remembers others, and still stops nothing.
+The cost: such a node does stop the cluster if 0.6.0 has never run on its folder. Tests: `PredecessorStoriesTest` and `LastAddressesTest`.
+
+A cluster that 0.4.0 created by mistake still goes on. Nothing in it says whether it was created or loaded, and to stop all clusters of that age would stop those that were restored on purpose beside a forgotten node.

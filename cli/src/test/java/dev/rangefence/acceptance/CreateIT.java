@@ -1,7 +1,6 @@
 package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.client.RangefenceClient;
@@ -20,8 +19,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A cluster is founded only on an operator's word (I8). */
 class CreateIT {
@@ -61,7 +58,7 @@ class CreateIT {
   }
 
   @Test
-  void aRunningClientRefusesAnEmptyClusterAndFollowsARestoreOfItsOwn() {
+  void aRunningClientRefusesAnEmptyClusterAndARestoreOfItsOwn() {
     Key ban = Key.of("ban:mallory");
     try (LocalCluster cluster = LocalCluster.temporary(SMALL);
         RangefenceClient client = cluster.newClient()) {
@@ -70,34 +67,39 @@ class CreateIT {
       cli.ok("backup", folder.resolve("backups"));
       assertThat(client.get(ban).found()).isTrue();
 
-      cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
+      cluster.nodes().forEach(LocalNode::wipe);
       cluster.found();
-      Eventually.passes(() ->
-          assertThatThrownBy(() -> client.get(ban)).hasMessageContaining("not restored from it"));
+      Eventually.passes(
+          () -> assertThatThrownBy(() -> client.get(ban)).hasMessageContaining("restart it"));
 
-      cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
+      cluster.nodes().forEach(LocalNode::wipe);
       cluster.upClosed();
       cli.ok("restore", folder.resolve("backups"));
+      assertThat(cli.ok("get", "ban:mallory").out()).isEqualTo("banned");
+      String restored = cluster.access().clusterId().orElseThrow();
       Eventually.passes(() ->
-          assertThatCode(() -> assertThat(client.get(ban).found()).isTrue())
-              .doesNotThrowAnyException());
+          assertThatThrownBy(() -> client.get(ban))
+              .hasMessageContainingAll(restored, "restart it"));
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an id does not show that it is an heir's, so an import cannot refuse it",
-      withExceptions = AssertionFailedError.class)
-  void anImportDoesNotInheritTheClientsOfARestoreThatWroteNothing() throws IOException {
-    ClusterId origin = new ClusterId(1, 2);
-    Path lines = Files.writeString(folder.resolve("keys"), "{\"key\": \"a\", \"value\": \"b\"}\n");
+  void commandsThatNameAnIdFoundAndRecoverNoOtherCluster() {
+    String other = new ClusterId(1, 2).toString();
     try (LocalCluster cluster = LocalCluster.temporaryClosed(SMALL)) {
-      cluster.admin().create(true, origin).join(); // A restore's first step.
+      Cli cli = Cli.rangefence().with("RANGEFENCE_CONNECT", cluster.node("controller-1").address());
+      cli.run("create", "--cluster", other).fails(REFUSED, other);
+      cli.ok("create");
+      String id = cluster.access().clusterId().orElseThrow();
+      LocalNode controller = cluster.node("controller-1");
+      controller.wipe();
+      controller.start();
+      Eventually.passes(() -> cli.run("status").fails(NO, "'rangefence recover'"));
 
-      int exit = Cli.on(cluster).run("import", lines).exit();
+      cli.run("recover", "--yes", "--cluster", other).fails(REFUSED, id, other);
 
-      ClusterId id = ClusterId.parse(cluster.access().clusterId().orElseThrow());
-      assertThat(exit == 0 && id.isHeirOf(origin)).as("opened as an heir").isFalse();
+      cli.run("status").fails(NO, "'rangefence recover'");
+      cli.ok("recover", "--yes", "--cluster", id);
     }
   }
 

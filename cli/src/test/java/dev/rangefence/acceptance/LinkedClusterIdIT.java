@@ -16,7 +16,6 @@ import dev.rangefence.linked.LinkedBuilder;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.node.ReservedPorts;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -60,17 +59,16 @@ final class LinkedClusterIdIT {
   }
 
   @Test
-  void withOnlyClusterIdItDoesNotServeAClusterThatIsRestoredInItsPlace() throws Exception {
+  void itDoesNotServeAClusterThatTakesThePlaceOfItsOwn() throws Exception {
     try (LocalCluster cluster = LocalCluster.temporary(SPEC);
         ReservedPorts port = ReservedPorts.any(1);
-        LinkedCache app = joinOnly(cluster, port)) {
+        LinkedCache app = join(cluster, port)) {
       assertThat(Waiting.until(PATIENCE, () -> takesTheKey(cluster))).isTrue();
       app.put(BAN, Bytes.utf8("ada"));
 
-      List<LocalNode> withDisks = cluster.nodes(Role.CONTROLLER, Role.STORAGE);
-      withDisks.forEach(LocalNode::kill);
-      withDisks.forEach(LocalNode::wipe);
-      cluster.foundAsHeir();
+      cluster.killAll();
+      cluster.nodes().forEach(LocalNode::wipe);
+      cluster.found();
       boolean hasMetIt =
           Waiting.until(
               PATIENCE,
@@ -82,10 +80,8 @@ final class LinkedClusterIdIT {
     }
   }
 
-  private static LinkedCache joinOnly(LocalCluster cluster, ReservedPorts port) {
-    String id = cluster.access().clusterId().orElseThrow();
+  private static LinkedCache join(LocalCluster cluster, ReservedPorts port) {
     return LinkedCache.builder("app", "127.0.0.1:" + port.port(0))
-        .client(client -> client.onlyClusterId(id))
         .join(cluster.addresses(Role.CONTROLLER).getFirst().toString());
   }
 

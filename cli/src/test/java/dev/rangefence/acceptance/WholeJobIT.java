@@ -236,8 +236,8 @@ class WholeJobIT {
         assertThat(Waiting.until(Duration.ofMinutes(1), () -> cli.run("get", "early").exit() == 0))
             .isTrue();
         cli.ok("backup", backups);
-        cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
-        cluster.foundAsHeir();
+        cluster.nodes().forEach(LocalNode::wipe);
+        cluster.found();
         lines.append(line("late", "v"));
       }
       assertThat(job.onExit().join().exitValue()).isEqualTo(4);
@@ -281,7 +281,7 @@ class WholeJobIT {
   }
 
   private static void emptyTheNodes(LocalCluster cluster) {
-    cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
+    cluster.nodes().forEach(LocalNode::wipe);
     cluster.upClosed();
   }
 

@@ -5,7 +5,6 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.internal.Causes;
-import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Network;
@@ -64,17 +63,18 @@ public final class ClusterAccess implements AutoCloseable {
     this.nodes = nodes;
     this.network = new NettyNetwork(new Identity(cluster, "admin", Role.CLIENT), security);
     this.abouts = new Caller<>(network, About.PROTOCOL, loop());
-    followDisks();
-    loop().every(DISK_PAUSE, this::followDisks);
+    joinDisks();
+    loop().every(DISK_PAUSE, this::joinDisks);
   }
 
-  /** A local cluster is the one on its folder's disks, whoever answers at its ports. */
-  void followDisks() {
-    Affiliation affiliation = network.affiliation();
-    idOnDisks
-        .get()
-        .filter(id -> !id.equals(affiliation.id()))
-        .ifPresent(id -> affiliation.change(affiliation.id(), id));
+  /**
+   * A local cluster is the one on its folder's disks, whoever answers at its ports. Like any
+   * process, this one keeps its first id, so that a long job ends in the cluster where it began.
+   *
+   * @return false if the disks have come to be another cluster's
+   */
+  boolean joinDisks() {
+    return idOnDisks.get().map(network.affiliation()::join).orElse(true);
   }
 
   /** The loop on which this object's futures complete. */

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class LocalCluster implements AutoCloseable {
   private final @Nullable Temporary temporary;
   private final Map<Layout.Slot, LocalNode> nodes = new ConcurrentHashMap<>();
   private final ProxyProcess proxy;
+  private final List<ClusterAccess> opened = new ArrayList<>();
   private volatile Layout layout;
   private @Nullable ClusterAccess access;
 
@@ -197,18 +199,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Like {@link #up}, but gives the word to found a cluster if the nodes have none (I8). */
   public void found() {
-    found(null);
-  }
-
-  /** Like {@link #found()} on wiped nodes, but clients follow, as if a backup had no keys (I3). */
-  public void foundAsHeir() {
-    found(ClusterId.parse(access().clusterId().orElseThrow()));
-  }
-
-  private void found(@Nullable ClusterId origin) {
     List<LocalNode> started = startWhatIsDown();
     if (!Readiness.isCreated(this, started)) {
-      Readiness.create(this, started, origin);
+      Readiness.create(this, started);
     }
     Readiness.await(this, started);
   }
@@ -349,15 +342,20 @@ public final class LocalCluster implements AutoCloseable {
     return layout.addresses(role);
   }
 
-  /** This process's shared connections to the cluster, with every right. */
+  /** This process's shared connections to the cluster that the folder now has, with every right. */
   public synchronized ClusterAccess access() {
-    if (access == null) {
+    if (access == null || !access.joinDisks()) {
       Security security =
           spec().tls() ? keyring().ofUser(Keyring.ADMIN).forClient() : Security.none();
       access = accessWith(security);
+      opened.add(access);
     }
-    access.followDisks();
     return access;
+  }
+
+  /** For nodes that were emptied. Whoever holds the former connections stays with their cluster. */
+  synchronized void forgetCluster() {
+    access = null;
   }
 
   /** New connections with other credentials, which the caller closes. */
@@ -452,10 +450,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Closes this process's connections. A temporary cluster is killed and deleted too. */
   @Override
   public synchronized void close() {
-    if (access != null) {
-      access.close();
-      access = null;
-    }
+    opened.forEach(ClusterAccess::close);
+    opened.clear();
+    access = null;
     if (temporary != null) {
       FolderProcess.killAll(allProcesses());
       keepLogs();

@@ -69,7 +69,9 @@ final class Poll {
       }
     }
     if (agreeing.isEmpty()) {
-      throw new ClusterException(trouble);
+      throw dissent.size() == asked.size()
+          ? new ClusterException(trouble)
+          : new ClusterException.Silence(trouble);
     }
     About.Answer first = agreeing.getFirst();
     String found =
@@ -80,7 +82,7 @@ final class Poll {
       throw new ClusterException(
           found + "the addresses do not all lead to one cluster: " + String.join("; ", dissent));
     } else if (!named && !isMost(accountedFor.size())) {
-      throw new ClusterException(
+      throw new ClusterException.Silence(
           found
               + "the other addresses are silent and unknown to it. If that cluster is meant, name"
               + " it with --cluster");

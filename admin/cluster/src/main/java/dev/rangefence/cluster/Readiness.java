@@ -7,8 +7,6 @@ import dev.rangefence.control.admin.AdminMessage.NotCreated;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.link.Affiliation;
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 
 /** Waits until a local cluster works, and says what is missing if it never does. */
 final class Readiness {
@@ -37,14 +34,15 @@ final class Readiness {
   /** Waits until the controllers know, and until every node that was started answers. */
   static boolean isCreated(LocalCluster cluster, List<LocalNode> started) {
     started.forEach(node -> node.awaitAnswer(LIMIT));
-    return watch(cluster, started, cluster.admin().withTimeout(LIMIT).isCreated());
+    boolean created = watch(cluster, started, cluster.admin().withTimeout(LIMIT).isCreated());
+    if (!created) {
+      cluster.forgetCluster();
+    }
+    return created;
   }
 
-  static void create(LocalCluster cluster, List<LocalNode> started, @Nullable ClusterId origin) {
-    // The new controllers would turn this process away for the id of a cluster that was wiped.
-    Affiliation own = cluster.access().network().affiliation();
-    own.change(own.id(), null);
-    watch(cluster, started, cluster.admin().withTimeout(LIMIT).create(false, origin));
+  static void create(LocalCluster cluster, List<LocalNode> started) {
+    watch(cluster, started, cluster.admin().withTimeout(LIMIT).create(false));
   }
 
   /** Waits for an answer of the controllers, but no longer once it is clear that none will come. */

@@ -18,12 +18,14 @@ public final class AdoptCommand extends TargetedCommand {
       names = "--timeout",
       paramLabel = "TIME",
       defaultValue = "1m",
-      description = "How long to wait until the cluster uses it (default: ${DEFAULT-VALUE}).")
+      description =
+          "How long to wait for the controllers, and until they use it (default:"
+              + " ${DEFAULT-VALUE}).")
   private Duration timeout;
 
   @Override
   protected void run() {
-    target.admin().withTimeout(timeout).adopt(host).join();
+    target.awaitAdmin(timeout).adopt(host).join();
     System.out.println("adopted " + host);
   }
 }

@@ -17,7 +17,7 @@ public final class CreateCommand extends TargetedCommand {
 
   @Override
   protected void run() {
-    AdminClient admin = target.admin().withTimeout(LIMIT);
+    AdminClient admin = target.awaitAdmin(LIMIT);
     if (admin.isCreated().join()) {
       throw new CommandFailure(Exit.REFUSED, "there is a cluster already, so nothing was changed");
     }

@@ -1,5 +1,6 @@
 package dev.rangefence.cli.backup;
 
+import dev.rangefence.cli.common.Stall;
 import dev.rangefence.cli.common.ClosedCluster;
 import dev.rangefence.cli.common.FileFailures;
 import dev.rangefence.cli.common.LostTablets;

@@ -6,7 +6,6 @@ import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.Load;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cli.data.Share;
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.store.directory.Reconciliation;
@@ -222,8 +221,7 @@ public final class RestoreCommand extends TargetedCommand {
         index -> "a backup whose part %d has the hash %s".formatted(index, hashes.get(index)),
         hashes.size(),
         share,
-        compression,
-        ClusterId.isId(manifest.clusterId()) ? ClusterId.parse(manifest.clusterId()) : null);
+        compression);
   }
 
   private static void checkContent(BackupFolder folder, Part part) throws IOException {

@@ -4,11 +4,12 @@ import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterAccess;
+import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.ConnectOptions;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.AdminClient;
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.LayeredSettings;
@@ -28,6 +29,11 @@ import picocli.CommandLine.Spec;
 public final class Target {
   /** The name under which commands mix this in. */
   public static final String MIXIN = LayeredSettings.PLACE_MIXIN;
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+
+  /** Nodes that answer at the last moment still get their request. */
+  private static final Duration LEAST_TRY = Duration.ofSeconds(1);
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -97,11 +103,6 @@ public final class Target {
     }
   }
 
-  /** An id names no cluster that is yet to be founded. */
-  public boolean isNamedById() {
-    return ClusterId.isId(cluster);
-  }
-
   public ClusterAccess access() {
     if (access == null) {
       if (!isLocal()) {
@@ -130,6 +131,27 @@ public final class Target {
     return access().admin();
   }
 
+  /**
+   * Waits for nodes that are down. Its requests give up after what is then left of {@code limit}.
+   */
+  public AdminClient awaitAdmin(Duration limit) {
+    long endNanos = System.nanoTime() + limit.toNanos();
+    for (boolean told = false; ; told = true) {
+      try {
+        AdminClient admin = admin();
+        return admin.withTimeout(
+            Duration.ofNanos(Math.max(endNanos - System.nanoTime(), LEAST_TRY.toNanos())));
+      } catch (ClusterException.Silence silence) {
+        if (endNanos - System.nanoTime() < RETRY_PAUSE.toNanos()) {
+          throw silence;
+        } else if (!told) {
+          System.err.println("waiting for the cluster: " + silence.getMessage());
+        }
+        Waiting.sleep(RETRY_PAUSE);
+      }
+    }
+  }
+
   public StorageAdmin storage() {
     requireRunning();
     return access().storage();
@@ -151,7 +173,6 @@ public final class Target {
       throw new IllegalArgumentException("--timeout must be above zero");
     }
     ClientBuilder builder = settings.apply(access().clientBuilder());
-    access().clusterId().ifPresent(builder::onlyClusterId);
     RangefenceClient client =
         builder.copies(Copies.NONE).readTimeout(timeout).writeTimeout(timeout).build();
     Runtime.getRuntime().addShutdownHook(new Thread(client::close, "close"));

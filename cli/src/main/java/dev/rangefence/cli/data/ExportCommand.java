@@ -1,5 +1,6 @@
 package dev.rangefence.cli.data;
 
+import dev.rangefence.cli.common.Stall;
 import dev.rangefence.cli.common.ClosedCluster;
 import dev.rangefence.cli.common.FileFailures;
 import dev.rangefence.cli.common.LostTablets;
@@ -135,22 +136,17 @@ public final class ExportCommand extends TargetedCommand {
    */
   private void export(OutputStream sink, @Nullable FileChannel draft) throws IOException {
     ClosedCluster.refuse(target.admin());
-    long furthest = 0;
-    long sinceNanos = System.nanoTime();
+    Stall stall = new Stall(System.nanoTime());
     for (int attempt = 0; ; attempt++) {
       written = 0;
       try {
-        write(openView(attempt), sink);
+        write(openView(attempt), sink, stall);
         return;
       } catch (StorageAdminException | CompletionException e) {
         StorageAdminException cause = StorageAdminException.in(e);
-        if (written > furthest) {
-          furthest = written;
-          sinceNanos = System.nanoTime();
-        }
         if (cause.kind() == StorageAdminException.Kind.REFUSED
             || (draft == null && written > 0)
-            || timeout.minusNanos(System.nanoTime() - sinceNanos).isNegative()) {
+            || stall.atFailure(System.nanoTime(), written).compareTo(timeout) > 0) {
           throw new CommandFailure(Exit.REFUSED, "the export is not whole: " + cause.why(), e);
         } else if (draft != null && written > 0) {
           System.err.println("taking a new instant, since " + cause.why());
@@ -178,7 +174,7 @@ public final class ExportCommand extends TargetedCommand {
   }
 
   /** An export that lacks positions gets no mark at its end, like one that was cut short. */
-  private void write(ClusterView view, OutputStream sink) throws IOException {
+  private void write(ClusterView view, OutputStream sink, Stall stall) throws IOException {
     OutputStream out = new BufferedOutputStream(sink, 1 << 16);
     Progress progress = new Progress("exported", 0);
     boolean whole = view.missing().isEmpty();
@@ -193,11 +189,15 @@ public final class ExportCommand extends TargetedCommand {
       if (lines == null && whole) {
         ExportLines.write(Line.NO_KEYS, out);
       }
+      long sinceNanos = System.nanoTime();
       while (lines != null) {
         ExportLines next = scan.next();
         lines.writeTo(out, written, next == null && whole);
         written += lines.count;
         progress.add(lines.count, lines.valueBytes);
+        long nowNanos = System.nanoTime();
+        stall.noteAnswers(sinceNanos, nowNanos);
+        sinceNanos = nowNanos;
         lines = next;
       }
     } finally {

@@ -55,8 +55,7 @@ final class FileLoad implements Load.Filler {
     Load.run(
         target,
         timeout,
-        new Load.Plan(
-            source, piece -> checked(piece).name(), files.size(), share, compression, null),
+        new Load.Plan(source, piece -> checked(piece).name(), files.size(), share, compression),
         new Progress("imported", total),
         this);
   }

@@ -18,7 +18,6 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Causes;
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.load.Contents;
@@ -55,6 +54,9 @@ public final class Load {
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final int ATTEMPTS = 4;
 
+  /** Empty nodes may have been started just before the command. */
+  private static final Duration FOR_NODES = Duration.ofMinutes(1);
+
   /** Several, since each piece spends some of its time on receipts and on reading back. */
   private static final int PIECES_PER_GROUP = 3;
 
@@ -84,15 +86,9 @@ public final class Load {
    *
    * @param source see {@link Loader#Loader}
    * @param names of the share's pieces: the same in two runs only if their keys and values are
-   * @param origin the cluster whose running clients may follow the new one
    */
   public record Plan(
-      String source,
-      IntFunction<String> names,
-      int pieces,
-      Share share,
-      boolean compression,
-      @Nullable ClusterId origin) {}
+      String source, IntFunction<String> names, int pieces, Share share, boolean compression) {}
 
   /** The keys of a source. */
   public interface Filler {
@@ -151,18 +147,14 @@ public final class Load {
 
   /** Whether there is a cluster, which applications may have used. */
   public static boolean isTooLate(Target target) {
-    return target.admin().isCreated().join() && !target.admin().isClosed().join();
+    return target.awaitAdmin(FOR_NODES).isCreated().join() && !target.admin().isClosed().join();
   }
 
   /** Says whether applications are now answered. If not, only other shares' pieces are missing. */
   public static boolean run(
       Target target, Duration timeout, Plan plan, Progress progress, Filler filler) {
     boolean founded = target.admin().isCreated().join();
-    if (!founded && target.isNamedById()) {
-      throw new CommandFailure(
-          Exit.REFUSED, "these nodes have no cluster yet, and so no id: give --cluster its name");
-    }
-    target.admin().create(true, plan.origin()).join();
+    target.admin().create(true).join();
     Load load;
     try {
       load = new Load(target, timeout, plan, progress);

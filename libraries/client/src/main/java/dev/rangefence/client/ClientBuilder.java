@@ -43,7 +43,6 @@ public final class ClientBuilder {
   private long readMemoryBytes = Runtime.getRuntime().maxMemory() / 4;
   private @Nullable ClusterId clusterId;
   private boolean compression;
-  private boolean followsSuccessor = true;
   private @Nullable Loop loop;
   private @Nullable Network network;
   private @Nullable Duration warmUp;
@@ -71,21 +70,16 @@ public final class ClientBuilder {
   }
 
   /**
-   * Starts in the cluster with this id, which {@code rangefence status} shows, and not in the one
-   * that most seeds belong to. Either way, the client moves on only to a cluster that is later
-   * restored from that one, in its place.
+   * Joins only the cluster with this id, which {@code rangefence status} shows, and not the one
+   * that most seeds belong to. Either way, a client never moves on to another cluster.
    */
   public ClientBuilder clusterId(String id) {
     clusterId = ClusterId.parse(id);
     return this;
   }
 
-  /**
-   * As {@link #clusterId}, but calls fail even once the cluster has been restored. It is for a job
-   * whose earlier calls must still hold when it ends, such as a bulk load.
-   */
+  /** Another name for {@link #clusterId}. */
   public ClientBuilder onlyClusterId(String id) {
-    followsSuccessor = false;
     return clusterId(id);
   }
 
@@ -259,14 +253,12 @@ public final class ClientBuilder {
   }
 
   /**
-   * Gives {@code links} the {@link #clusterId} or {@link #onlyClusterId} that was chosen, if any. A
-   * linked cache does that for its server, which answers some of the client's calls.
+   * Gives {@code links} the {@link #clusterId} that was chosen, if any. A linked cache does that
+   * for its server, which answers some of the client's calls.
    */
   public void applyClusterIdTo(Network links) {
-    links.affiliation().followOnlyHeirs();
-    if (!followsSuccessor) {
-      links.affiliation().keepOn(unused -> {}, clusterId);
-    } else if (clusterId != null) {
+    if (clusterId != null) {
+      links.affiliation().stopAdopting();
       links.affiliation().join(clusterId);
     }
   }

@@ -110,14 +110,7 @@ final class RoutingClient implements RangefenceClient, Sublessor.Holder {
     this.retries = new Retries(loop);
     this.router =
         new Router(
-            settings.seeds(),
-            network,
-            loop,
-            ticker,
-            retries,
-            this::recall,
-            copies.leaseAccount(),
-            this::forgetCluster);
+            settings.seeds(), network, loop, ticker, retries, this::recall, copies.leaseAccount());
     this.detours = new Detours(network, loop, router, retries, ticker);
     this.reads =
         new Reads(loop, router, retries, copies, counters, new PageAsks(settings.pageSecret()));
@@ -170,8 +163,7 @@ final class RoutingClient implements RangefenceClient, Sublessor.Holder {
     }
     long nowMillis = clock.wallMillis();
     long nowNanos = clock.nanos();
-    ReadSet set =
-        new ReadSet(keys, provisional(reader), reads.clusterNumber(), nowNanos, nowMillis);
+    ReadSet set = new ReadSet(keys, provisional(reader), nowNanos, nowMillis);
     Query<T> query = new Query<>(reads, set, result, null, after(nowNanos, timeout));
     query.readsInPlace = reader != null;
     if (reader != null && !loop.inLoop()) {
@@ -331,10 +323,6 @@ final class RoutingClient implements RangefenceClient, Sublessor.Holder {
     return router.tick() || relaying || waiting;
   }
 
-  private void forgetCluster() {
-    reads.forgetCluster();
-  }
-
   private void recall(int[] keyHashes) {
     counters.recalls.add(copies.recall(keyHashes));
   }
@@ -348,7 +336,7 @@ final class RoutingClient implements RangefenceClient, Sublessor.Holder {
     if (nowNanos - nextReportNanos >= 0) {
       nextReportNanos = nowNanos + REPORT_PAUSE_NANOS;
       Key[] keys = {key};
-      ReadSet set = new ReadSet(keys, reads.clusterNumber(), nowNanos, clock.wallMillis());
+      ReadSet set = new ReadSet(keys, nowNanos, clock.wallMillis());
       Query<Integer> query = new Query<>(reads, set, ReadSet::size, null, nextReportNanos);
       query.skipCopies(nowNanos);
       submit(query);

@@ -108,7 +108,7 @@ final class SnapshotRun implements Snapshot {
 
   private ReadSet newSet(Key[] keys) {
     long startMillis = reads.clock().wallMillis();
-    return new ReadSet(keys, reads.clusterNumber(), reads.clock().nanos(), startMillis);
+    return new ReadSet(keys, reads.clock().nanos(), startMillis);
   }
 
   @Override

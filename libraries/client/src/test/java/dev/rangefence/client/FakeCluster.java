@@ -73,6 +73,7 @@ final class FakeCluster {
   /** Their owner answers only clients that take them for crowded. */
   final Set<Key> crowded = new HashSet<>();
 
+  private final RangeMap firstMap;
   private RangeMap map = RangeMap.EMPTY;
   private long lastVersion;
   private long lastRecall;
@@ -88,6 +89,16 @@ final class FakeCluster {
       start(name);
     }
     moveAllTo("a");
+    firstMap = map;
+  }
+
+  /** From now on the map names only this new server. The others run on. */
+  void replaceAllBy(String name) {
+    CacheServer only = new CacheServer(servers.get(servers.size() - 1).id() + 1, name, SimWorld.addressOf(name));
+    servers.clear();
+    servers.add(only);
+    start(name);
+    moveAllTo(name);
   }
 
   void start(String name) {
@@ -241,7 +252,7 @@ final class FakeCluster {
     }
 
     private void refuse(long call) {
-      Reply refusal = new Reply.Refused(refusing.get(name), map.epoch());
+      Reply refusal = new Reply.Refused(refusing.get(name), ownMap().epoch());
       if (refusalsTake.isZero()) {
         link.send(call, refusal);
       } else {
@@ -251,14 +262,17 @@ final class FakeCluster {
 
     private Reply pong() {
       ServerTime now = ServerTime.now(link.loop().clock());
-      return new Reply.Pong(
-          drained.contains(name) ? 1 : map.epoch(), LEASE.toNanos(), now, recalls);
+      return new Reply.Pong(ownMap().epoch(), LEASE.toNanos(), now, recalls);
+    }
+
+    private RangeMap ownMap() {
+      return drained.contains(name) ? firstMap : map;
     }
 
     void offerMap() {
-      if (map.epoch() > awaitedEpoch && !drained.contains(name)) {
+      if (ownMap().epoch() > awaitedEpoch) {
         awaitedEpoch = Long.MAX_VALUE;
-        link.send(new Reply.NewMap(map.whole()));
+        link.send(new Reply.NewMap(ownMap().whole()));
       }
     }
 

@@ -121,11 +121,4 @@ class SublessorTest {
     }
     assertThat(notices).containsExactly(new Notice(ALL_ENDED, 0));
   }
-
-  @Test
-  void aNewClusterEndsAll() {
-    assertThat(sublessor.ofKey(KEY, answer, 0)).isNotNull();
-    holder.copies().clear();
-    assertThat(notices).containsExactly(new Notice(ALL_ENDED, 0));
-  }
 }

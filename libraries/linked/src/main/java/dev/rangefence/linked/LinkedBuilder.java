@@ -174,10 +174,7 @@ public final class LinkedBuilder {
           CacheNode.start(
               host,
               settings,
-              () ->
-                  store != null
-                      ? store
-                      : ReplicatedStore.opener(host.network(), host.controllers()));
+              store != null ? store : ReplicatedStore.opener(host.network(), host.controllers()));
       host.markStarted();
       if (client.loop().isEmpty()) {
         Loops own = new Loops("rangefence-" + identity.name(), 1);

@@ -3,7 +3,6 @@ package dev.rangefence.linked;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.CacheNode;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.client.Batch;
@@ -70,9 +69,8 @@ public final class LinkedCache implements RangefenceClient {
   private final Loop clientLoop;
   private final OwnReads ownReads;
   private final OpenCalls calls = new OpenCalls();
-  private final long maxCopiedBytes;
   private final Runnable afterClose;
-  private volatile LocalReads reads;
+  private final LocalReads reads;
   private final AtomicBoolean serverStopped = new AtomicBoolean();
   private final AtomicBoolean draining = new AtomicBoolean();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -81,14 +79,18 @@ public final class LinkedCache implements RangefenceClient {
   LinkedCache(NodeHost host, CacheNode node, ClientBuilder client, Runnable afterClose) {
     this.clientLoop = client.loop().orElseThrow();
     this.ownReads = new OwnReads(clientLoop);
-    this.maxCopiedBytes = client.readMemoryBytes();
     this.afterClose = afterClose;
     this.host = host;
     this.node = node;
     this.remote = client.build();
     this.reads =
         new LocalReads(
-            node.cache(), ownReads, calls, remote, maxCopiedBytes, ThreadLocalRandom::current);
+            node.cache(),
+            ownReads,
+            calls,
+            remote,
+            client.readMemoryBytes(),
+            ThreadLocalRandom::current);
     Thread.ofPlatform().daemon().name("rangefence-watch").start(this::stopOnFailure);
   }
 
@@ -159,7 +161,7 @@ public final class LinkedCache implements RangefenceClient {
     if (keys.size() > Limits.MAX_KEYS_PER_READ) {
       remote.getAll(keys); // Refuses in the client's own words.
     }
-    return reads().lend(keys, reader);
+    return reads.lend(keys, reader);
   }
 
   /** Hits in this process are copied, and answered at once on the calling thread. */
@@ -167,7 +169,7 @@ public final class LinkedCache implements RangefenceClient {
   public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
     return keys.size() > Limits.MAX_KEYS_PER_READ
         ? remote.getAllAsync(keys, timeout)
-        : reads().copyAsync(keys, timeout);
+        : reads.copyAsync(keys, timeout);
   }
 
   /** Hits in this process are lent where they lie, as by {@link #read}, but it never blocks. */
@@ -176,7 +178,7 @@ public final class LinkedCache implements RangefenceClient {
       List<Key> keys, ValueReader reader, Duration timeout) {
     return keys.size() > Limits.MAX_KEYS_PER_READ
         ? remote.readInPlace(keys, reader, timeout)
-        : reads().lendAsync(keys, values -> values.showTo(reader), timeout);
+        : reads.lendAsync(keys, values -> values.showTo(reader), timeout);
   }
 
   @Override
@@ -189,7 +191,7 @@ public final class LinkedCache implements RangefenceClient {
   @Override
   public <T extends @Nullable Object> T snapshot(Function<Snapshot, T> reader) {
     requireMayBlock();
-    LocalSnapshot local = new LocalSnapshot(reads());
+    LocalSnapshot local = new LocalSnapshot(reads);
     try {
       T result = reader.apply(local);
       if (local.end()) {
@@ -211,7 +213,7 @@ public final class LinkedCache implements RangefenceClient {
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
-    return calls.track(new LocalSnapshot(reads()).runAsync(reader, remote, timeout));
+    return calls.track(new LocalSnapshot(reads).runAsync(reader, remote, timeout));
   }
 
   @Override
@@ -327,19 +329,6 @@ public final class LinkedCache implements RangefenceClient {
     ownReads.close();
     afterClose.run();
     stopServer();
-  }
-
-  /** The server has a new cache once it has followed a cluster that was created anew. */
-  private LocalReads reads() {
-    LocalReads current = reads;
-    Cache cache = node.cache();
-    if (!current.isOf(cache.shared())) {
-      current =
-          new LocalReads(
-              cache, ownReads, calls, remote, maxCopiedBytes, ThreadLocalRandom::current);
-      reads = current;
-    }
-    return current;
   }
 
   /**

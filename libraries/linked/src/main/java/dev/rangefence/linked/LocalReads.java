@@ -62,10 +62,6 @@ final class LocalReads {
     this.remote = remote;
   }
 
-  boolean isOf(Shared other) {
-    return cache.entries().equals(other.entries());
-  }
-
   /** The pin is never held across a wait, since it stops the cache from taking in new entries. */
   <R extends @Nullable Object> R lend(List<Key> keys, Function<Values, R> reader) {
     long calledNanos = nanos();

@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Cache} on real threads and sockets. */
@@ -31,24 +30,18 @@ public final class CacheNode implements RunningNode {
 
   private final Host host;
   private final CacheSettings settings;
-  private final Supplier<Store.Opener> storage;
   private final @Nullable FrontedStore fronted;
   private final Loop leaseLoop;
   private final List<Loop> loops;
   private final ClusterMember member;
-  private volatile Store.Opener stores;
-  private boolean hasLived;
+  private final Store.Opener stores;
 
   private CacheNode(
-      Host host,
-      CacheSettings settings,
-      Supplier<Store.Opener> storage,
-      @Nullable FrontedStore fronted) {
+      Host host, CacheSettings settings, Store.Opener stores, @Nullable FrontedStore fronted) {
     this.fronted = fronted;
     this.host = host;
     this.settings = settings;
-    this.storage = storage;
-    this.stores = storage.get();
+    this.stores = stores;
     // The lease has a thread of its own, so that no amount of traffic can make it lapse.
     this.leaseLoop = host.newLoop("lease");
     this.loops = host.newLoops("cache", settings.loops());
@@ -57,24 +50,16 @@ public final class CacheNode implements RunningNode {
             host.network(), leaseLoop, host.controllers(), this::startLife, this::onJoin);
   }
 
-  /**
-   * Starts a cache server, which closes its stores when it is closed itself.
-   *
-   * @param storage asked again for each cluster that the server follows, unless it gave an {@link
-   *     ExternalStorage}, which is told instead
-   */
-  public static CacheNode start(Host host, CacheSettings settings, Supplier<Store.Opener> storage) {
-    return start(host, settings, storage, null);
+  /** Starts a cache server, which closes {@code stores} when it is closed itself. */
+  public static CacheNode start(Host host, CacheSettings settings, Store.Opener stores) {
+    return start(host, settings, stores, null);
   }
 
   /** The same for a server that may front a database. */
   public static CacheNode start(
-      Host host,
-      CacheSettings settings,
-      Supplier<Store.Opener> storage,
-      @Nullable FrontedStore fronted) {
+      Host host, CacheSettings settings, Store.Opener stores, @Nullable FrontedStore fronted) {
     Compression.load(); // Before the node is ready, so that no request waits for it.
-    CacheNode node = new CacheNode(host, settings, storage, fronted);
+    CacheNode node = new CacheNode(host, settings, stores, fronted);
     host.addHealthNote("front", () -> node.cache().frontProblem());
     host.addHealthCheck("lease", node.member::trouble);
     host.addHealthNote("storage", () -> node.member.life().agent().storageTrouble());
@@ -98,11 +83,7 @@ public final class CacheNode implements RunningNode {
   }
 
   private ClusterMember.Life startLife() {
-    if (hasLived) {
-      replaceStores();
-    }
     Store store = stores.open(leaseLoop);
-    hasLived = true;
     if (store instanceof RestorableStore database) {
       host.addHealthCheck("database", () -> database.gate().problem());
     }
@@ -119,7 +100,6 @@ public final class CacheNode implements RunningNode {
     agent.warmUpWith(this::warmUp);
     return new ClusterMember.Life(
         agent,
-        store,
         Cache.start(
             settings, agent, stores, fronted, loops, host.network(), host.server(), host.meters()));
   }
@@ -128,14 +108,6 @@ public final class CacheNode implements RunningNode {
     cache().shards().openLinksToStorage();
     return Rehearsal.start(
         host.network(), host.server(), host.address(), leaseLoop, loops.getFirst());
-  }
-
-  private void replaceStores() {
-    Store.Opener former = stores;
-    stores = former instanceof ExternalStorage ? former : storage.get();
-    if (!stores.equals(former)) {
-      former.close();
-    }
   }
 
   private void onJoin(ClusterId cluster) {
@@ -162,7 +134,6 @@ public final class CacheNode implements RunningNode {
             }));
   }
 
-  /** The cache of the moment: there is a new one for each cluster that the server follows. */
   public Cache cache() {
     return member.life().cache();
   }

@@ -6,14 +6,16 @@ import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the rights for each admin request, audits it, and sees that it is answered in time. */
 final class AdminAccess {
@@ -22,13 +24,14 @@ final class AdminAccess {
 
   private final Loop loop;
   private final BooleanSupplier inCharge;
-  private final Function<AdminMessage, CompletableFuture<AdminMessage>> carryOut;
+  private final BiFunction<@Nullable ClusterId, AdminMessage, CompletableFuture<AdminMessage>>
+      carryOut;
 
   /** One that is not {@code inCharge} does no act, and must still send its callers elsewhere. */
   AdminAccess(
       Loop loop,
       BooleanSupplier inCharge,
-      Function<AdminMessage, CompletableFuture<AdminMessage>> carryOut) {
+      BiFunction<@Nullable ClusterId, AdminMessage, CompletableFuture<AdminMessage>> carryOut) {
     this.loop = loop;
     this.inCharge = inCharge;
     this.carryOut = carryOut;
@@ -45,7 +48,7 @@ final class AdminAccess {
     if (audited && inCharge.getAsBoolean() && !Audit.hasRoomForActs()) {
       return completedFuture(new NotYet("the leading controller says: " + Audit.NO_ROOM, false));
     }
-    CompletableFuture<AdminMessage> reply = carryOut.apply(request);
+    CompletableFuture<AdminMessage> reply = carryOut.apply(caller.clusterId(), request);
     if (audited) {
       reply.thenAccept(outcome -> {
         if (!onlyPutsOff(outcome)) {

@@ -18,12 +18,14 @@ import dev.rangefence.controller.state.Halt;
 import dev.rangefence.controller.state.WitnessState;
 import dev.rangefence.controller.witness.AbsentVoters;
 import dev.rangefence.controller.witness.LogWitnesses;
+import dev.rangefence.controller.witness.MeantCluster;
 import dev.rangefence.controller.witness.SoleFounder;
 import dev.rangefence.controller.witness.StorageContact;
 import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.controller.witness.StorageWitness;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Link;
@@ -133,7 +135,7 @@ public final class Controller {
     server.answer(
         AdminMessage.PROTOCOL,
         loop,
-        new AdminAccess(loop, this::isInCharge, this::checkAndCarryOut)::answer);
+        new AdminAccess(loop, this::isInCharge, this::checkClusterAndCarryOut)::answer);
     loop.every(Duration.ofSeconds(1), this::onSecond);
     loop.every(WATCH_PAUSE, this::watchGroup);
   }
@@ -289,7 +291,7 @@ public final class Controller {
     } else if (leading != null
         && absentVoters.haveReturned()
         && witnessState.halt() == Halt.VOTER_AWAY) {
-      leading.recover();
+      leading.recover(null);
     }
   }
 
@@ -338,36 +340,61 @@ public final class Controller {
     return witness != null || (halt() != null && leaderHint() == null);
   }
 
-  private CompletableFuture<AdminMessage> checkAndCarryOut(AdminMessage request) {
+  /** Once this controller has an id, the handshake has compared the caller's with it. */
+  private CompletableFuture<AdminMessage> checkClusterAndCarryOut(
+      @Nullable ClusterId meant, AdminMessage request) {
+    ClusterId ours = witnessState().cluster();
+    if (meant == null || request.onlyLooks() || !isInCharge() || meant.equals(ours)) {
+      return checkAndCarryOut(meant, request);
+    } else if (ours != null) {
+      return completedFuture(new Refused("this is cluster %s, not %s".formatted(ours, meant)));
+    }
+    return MeantCluster.objection(meant, survey)
+        .thenComposeAsync(
+            objection ->
+                objection.isPresent()
+                    ? completedFuture(new Refused(objection.get()))
+                    : checkAndCarryOut(meant, request),
+            loop)
+        .exceptionallyAsync(
+            failure -> new NotYet(String.valueOf(Causes.unwrap(failure).getMessage()), false),
+            loop);
+  }
+
+  private CompletableFuture<AdminMessage> checkAndCarryOut(
+      @Nullable ClusterId meant, AdminMessage request) {
     StorageWitness leading = witness;
-    if ((request instanceof AdminMessage.Founding && leading != null && leading.awaitsWord())
+    if (request instanceof AdminMessage.CreateHeir(boolean closed, _)) {
+      return checkAndCarryOut(meant, new AdminMessage.Create(closed));
+    } else if ((request instanceof AdminMessage.Create && leading != null && leading.awaitsWord())
         || (request instanceof AdminMessage.FinishUpgrade && leader != null)) {
       return outdatedNodes.get().thenComposeAsync(found -> carryOutUnless(found, request), loop);
     }
-    return carryOut(request);
+    return carryOut(meant, request);
   }
 
   private CompletableFuture<AdminMessage> carryOutUnless(
       List<String> objections, AdminMessage request) {
     return objections.isEmpty()
-        ? carryOut(request)
+        ? carryOut(null, request)
         : completedFuture(new Refused(String.join("; ", objections)));
   }
 
-  private CompletableFuture<AdminMessage> carryOut(AdminMessage request) {
+  private CompletableFuture<AdminMessage> carryOut(
+      @Nullable ClusterId meant, AdminMessage request) {
     StorageWitness leading = witness;
     Halt halt = halt();
     if (request instanceof AdminMessage.RecoverWithoutMissing) {
       if (leading != null) {
         leading.databaseCheck().consentToMissing();
       }
-      return carryOut(new AdminMessage.Recover(true));
+      return carryOut(meant, new AdminMessage.Recover(true));
     } else if (request instanceof AdminMessage.Recover(boolean confirmed)
         && (leading != null || (halt != null && leaderHint() == null))) {
-      return completedFuture(recover(confirmed, leading, halt));
+      return completedFuture(recover(meant, confirmed, leading, halt));
     } else if (leading == null) {
       return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
-    } else if (request instanceof AdminMessage.Founding word && halt == null) {
+    } else if (request instanceof AdminMessage.Create word && halt == null) {
       return completedFuture(create(word, leading));
     } else if (request instanceof AdminMessage.Dispute) {
       leading.noteDispute();
@@ -401,7 +428,7 @@ public final class Controller {
             : new Refused(advise(halt)));
   }
 
-  private AdminMessage create(AdminMessage.Founding word, StorageWitness leading) {
+  private AdminMessage create(AdminMessage.Create word, StorageWitness leading) {
     String waitingFor = leading.waitingFor();
     boolean agrees = machine.state().closed() == word.closed();
     if (leading.awaitsWord() && (agrees || witnessState().cluster() == null)) {
@@ -417,7 +444,10 @@ public final class Controller {
   }
 
   private AdminMessage recover(
-      boolean confirmed, @Nullable StorageWitness leading, @Nullable Halt halt) {
+      @Nullable ClusterId meant,
+      boolean confirmed,
+      @Nullable StorageWitness leading,
+      @Nullable Halt halt) {
     if (halt == null) {
       String waitingFor = leading == null ? null : leading.waitingFor();
       if (leading != null && leading.awaitsWord()) {
@@ -435,7 +465,7 @@ public final class Controller {
       return new AdminMessage.Unsound(halt == Halt.STATE_LOST);
     }
     soleFounder.allowRecovery();
-    return new NotYet(leading == null ? "waiting for an election" : leading.recover(), true);
+    return new NotYet(leading == null ? "waiting for an election" : leading.recover(meant), true);
   }
 
   private @Nullable Address leaderHint() {

@@ -100,7 +100,7 @@ public final class Placement implements AutoCloseable {
     Placement placement = new Placement(network, loop, gate, settings);
     placement.replica.complete(consensus.open(GROUP, founders, placement.plan, loop, witnesses));
     server.answer(PlacementMessage.PROTOCOL, loop, placement::answer);
-    server.answer(FormerCluster.PROTOCOL, loop, (node, _) -> placement.hearFormer(node));
+    server.answer(FormerCluster.PROTOCOL, loop, placement::hearFormer);
     loop.execute(() -> {
       placement.follower = loop.every(MEMBERSHIP_PAUSE, () -> placement.follow(controllers.get()));
       placement.disputeWatch = loop.every(DISPUTE_PAUSE, placement::publishDispute);
@@ -209,23 +209,24 @@ public final class Placement implements AutoCloseable {
     };
   }
 
-  private CompletableFuture<FormerCluster> hearFormer(Peer node) {
+  private CompletableFuture<FormerCluster> hearFormer(Peer node, FormerCluster word) {
     PlacementLeader leading = leader;
     ClusterId ours = network.affiliation().id();
     ClusterId theirs = node.clusterId();
-    if (leading != null && ours != null && theirs != null && mayHaveDisplaced(ours, theirs)) {
+    if (leading != null && ours != null && theirs != null && mayHaveDisplaced(ours, theirs, word)) {
       leading.disputes.hearPredecessor(node.name(), theirs);
     }
     return completedFuture(new FormerCluster.Heard());
   }
 
   /**
-   * A cluster that was founded at these addresses has lost them to this one, whatever the clocks
-   * said. Of one that was relabelled, moved or founded before 0.5.0, only its time can tell that.
+   * A cluster that worked or was founded at these addresses has lost them to this one, whatever the
+   * clocks said. An older one may have been on its way here.
    */
-  private boolean mayHaveDisplaced(ClusterId ours, ClusterId theirs) {
+  private boolean mayHaveDisplaced(ClusterId ours, ClusterId theirs, FormerCluster word) {
     return !theirs.equals(ours)
-        && (addresses().stream().anyMatch(theirs::wasFoundedAt)
+        && (word instanceof FormerCluster.LivedHere
+            || addresses().stream().anyMatch(theirs::wasFoundedAt)
             || theirs.foundedMillis() < ours.foundedMillis());
   }
 

@@ -29,7 +29,7 @@ class AdminAccessTest extends Story {
         new AdminAccess(
             a.process.loop(),
             () -> true,
-            request -> {
+            (_, request) -> {
               done.add(request);
               return completedFuture(new AdminMessage.Done());
             });

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Fronted;
@@ -48,11 +49,14 @@ class ClusterVersionTest extends Story {
         .get(cluster.leader())
         .checkReleasesWith(() -> ReleaseCheck.outdated(leader, leader.loop(), founders));
 
-    assertThatThrownBy(() -> cluster.await(cluster.admin.create(false)))
+    SimProcess founder = cluster.world.process("founder", Role.CLIENT);
+    AdminClient admin = new AdminClient(founder, founder.loop(), List.of(leader.address()));
+
+    assertThatThrownBy(() -> cluster.await(admin.create(false)))
         .hasMessageContaining(old.address() + " runs an older release");
 
     old.crash();
-    cluster.await(cluster.admin.create(false));
+    cluster.await(admin.create(false));
   }
 
   @Test

@@ -48,6 +48,7 @@ public final class StorageNode implements RunningNode {
   private final StorageServer server;
   private final ControllerLogWitness controllerLog;
   private final ClusterTracker tracker;
+  private final LastAddresses lastAddresses;
   private final Caller<FormerCluster> successors;
 
   private StorageNode(Host host, StorageSettings settings) throws IOException {
@@ -93,9 +94,10 @@ public final class StorageNode implements RunningNode {
     server.keepIn(settings.folder(), isNew, workers);
     controllerLog =
         new ControllerLogWitness(settings.folder(), host.network(), first, workers, server);
+    lastAddresses = new LastAddresses(settings.folder(), host.controllers());
     tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
     successors = new Caller<>(host.network(), FormerCluster.PROTOCOL, first);
-    first.every(DISPUTE_PAUSE, () -> tellOfOtherHistories(host, first));
+    first.every(DISPUTE_PAUSE, () -> tellOfOtherHistories(host, first, workers));
     host.addHealthCheck("cluster", () -> tracker.trouble().or(tracker::vacancy));
     host.addHealthCheck("replicas", server::trouble);
     host.addHealthNote("witness", server::witnessTrouble);
@@ -110,15 +112,23 @@ public final class StorageNode implements RunningNode {
     }
   }
 
-  private void tellOfOtherHistories(Host host, Loop loop) {
+  private void tellOfOtherHistories(Host host, Loop loop, Executor disk) {
     server.reportOtherHistories();
     if (server.isDisputed()) {
       askControllers(host.network(), loop, it -> it.withTimeout(DISPUTE_PAUSE).dispute());
     }
     if (tracker.isDisplaced() && !consensus.storedGroups().isEmpty()) {
-      host.controllers()
-          .forEach(it -> successors.call(it, new FormerCluster.StillHere(), DISPUTE_PAUSE));
+      tellSuccessors(host, new FormerCluster.StillHere());
+      if (lastAddresses.mayBeTheGivenOnes()) {
+        tellSuccessors(host, new FormerCluster.LivedHere());
+      }
+    } else if (host.network().affiliation().signOfLife().wallMillis() > 0) {
+      disk.execute(lastAddresses::noteClusterAtWork);
     }
+  }
+
+  private void tellSuccessors(Host host, FormerCluster word) {
+    host.controllers().forEach(it -> successors.call(it, word, DISPUTE_PAUSE));
   }
 
   /** Asks the controllers of the moment, since all that this node started with may be gone. */

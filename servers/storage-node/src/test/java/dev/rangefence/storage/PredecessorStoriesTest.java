@@ -48,15 +48,13 @@ final class PredecessorStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an id from before 0.5.0 names no address, so only the clocks tell which is older",
-      withExceptions = AssertionError.class)
   void aClusterWhoseClocksWereSetBackStopsAtAPredecessorOfAFormerRelease() {
     SimStorage storage = new SimStorage(1, folder).up();
     joinAMistakenCluster(Duration.ofDays(-1), storage);
 
-    assertThat(stopsAtANodeOf(ClusterId.draw(storage.world.random(), FOUNDED_MILLIS), storage))
-        .isTrue();
+    ClusterId real = ClusterId.draw(storage.world.random(), FOUNDED_MILLIS);
+
+    assertThat(stopsAtANodeOf(real, new FormerCluster.LivedHere(), storage)).isTrue();
   }
 
   @Test
@@ -102,6 +100,10 @@ final class PredecessorStoriesTest {
   }
 
   private static boolean stopsAtANodeOf(ClusterId other, SimStorage storage) {
+    return stopsAtANodeOf(other, new FormerCluster.StillHere(), storage);
+  }
+
+  private static boolean stopsAtANodeOf(ClusterId other, FormerCluster word, SimStorage storage) {
     SimWorld world = storage.world;
     SimProcess node = world.process("storage-4", Role.STORAGE);
     node.affiliation().keepOn(_ -> {}, other);
@@ -109,8 +111,7 @@ final class PredecessorStoriesTest {
     Duration patience = Duration.ofSeconds(5);
 
     for (String controller : SimStorage.CONTROLLERS) {
-      node.run(() ->
-          caller.call(SimWorld.addressOf(controller), new FormerCluster.StillHere(), patience));
+      node.run(() -> caller.call(SimWorld.addressOf(controller), word, patience));
     }
     world.runFor(patience);
     return storage.disputed;

@@ -16,7 +16,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -100,17 +99,12 @@ public final class DiskDisasters {
    * For a cluster that is created anew with new cache servers, beside an old one that is cut off.
    */
   public static @Nullable String failureWithNewServers(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(true, false));
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(false));
   }
 
-  /** For a cluster that is created anew with a shorter term, and that the other servers follow. */
-  public static @Nullable String failureWithAShorterTerm(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(false, true));
-  }
-
-  /** The same with new cache servers, so that no process knows of the longer term. */
+  /** The same with a shorter term, so that no process of the new cluster knows of the longer. */
   public static @Nullable String failureWithNewServersAndAShorterTerm(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(true, true));
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(true));
   }
 
   /** For nodes that start on empty folders, which nobody has meant to be a new cluster (I8). */
@@ -172,7 +166,17 @@ public final class DiskDisasters {
 
     run(random.nextInt(12_000));
     world.wires().heal();
+    if (kind == Kind.RECREATED) {
+      restart(cluster.caches);
+      run(random.nextInt(8000));
+      restartClients();
+    }
     awaitService();
+  }
+
+  private void restart(List<String> nodes) {
+    nodes.forEach(cluster::kill);
+    nodes.forEach(cluster::start);
   }
 
   /** The move's source may not hear that it was recorded, and its target may be cut off. */
@@ -235,7 +239,7 @@ public final class DiskDisasters {
     awaitService();
   }
 
-  private void recreateBesideAnOldServer(boolean newServers, boolean shorterTerm) {
+  private void recreateBesideAnOldServer(boolean shorterTerm) {
     awaitService();
     // Storage goes first, so that the old lease has all of its term left when the founding begins.
     stopStorage();
@@ -244,17 +248,15 @@ public final class DiskDisasters {
     world.wires().hold("controller-*", former);
     cluster.controllers.forEach(cluster::kill);
     startOnNewDisks();
-    if (newServers) {
-      List<String> others = cluster.caches.stream().filter(name -> !name.equals(former)).toList();
-      others.forEach(cluster::kill);
-      others.forEach(cluster::start);
-    }
+    restart(cluster.caches.stream().filter(name -> !name.equals(former)).toList());
     if (shorterTerm) {
       cluster.useShortestLeaseTerm();
     }
     cluster.controllers.forEach(cluster::start);
     run(12_000);
     world.wires().heal();
+    restart(List.of(former));
+    restartClients();
     awaitService();
   }
 
@@ -309,7 +311,8 @@ public final class DiskDisasters {
     cluster.replaceDisks();
     cluster.storage.forEach(cluster::start);
     cluster.controllers.forEach(cluster::start);
-    cluster.create(null);
+    cluster.create();
+    restart(cluster.caches);
     run(20_000);
   }
 
@@ -328,13 +331,11 @@ public final class DiskDisasters {
     run(1000);
   }
 
-  /** As from a backup with no keys, so the clients follow. */
   private void startOnNewDisks() {
-    ClusterId origin = requireNonNull(cluster.process("controller-1").affiliation().id());
     cluster.replaceDisks();
     counters.forEach(Counter::forgetAcknowledged);
     cluster.storage.forEach(cluster::start);
-    cluster.create(origin);
+    cluster.create();
   }
 
   private void awaitService() {

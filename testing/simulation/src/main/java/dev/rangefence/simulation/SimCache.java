@@ -48,7 +48,7 @@ record SimCache(SimProcess process, ClusterMember member) {
             process,
             process,
             new CompositeMeterRegistry());
-    return new ClusterMember.Life(agent, store, cache);
+    return new ClusterMember.Life(agent, cache);
   }
 
   OwnerAgent ownership() {

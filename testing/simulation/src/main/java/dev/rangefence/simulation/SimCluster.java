@@ -138,16 +138,16 @@ final class SimCluster {
     echoChance = shape == null && random.nextBoolean() ? 0.2 : 0;
     Stream.of(controllers, storage, caches).flatMap(List::stream).forEach(this::start);
     if (founded) {
-      create(null);
+      create();
     }
   }
 
   /** Runs an operator's command that founds the cluster, however long the nodes take (I8). */
-  void create(@Nullable ClusterId origin) {
+  void create() {
     SimProcess founder = world.process("founder", Role.CLIENT);
     new AdminClient(founder, founder.loop(), controllerAddresses())
         .withTimeout(Duration.ofHours(1))
-        .create(false, origin);
+        .create(false);
   }
 
   private static ControllerSettings drawControllerSettings(RandomGenerator random) {

@@ -120,7 +120,6 @@ class DiskDisastersTest {
                 .flatMap(seed ->
                     Stream.of(
                         DiskDisasters.failureWithNewServers(seed),
-                        DiskDisasters.failureWithAShorterTerm(seed),
                         DiskDisasters.failureWithNewServersAndAShorterTerm(seed))))
         .containsOnlyNulls();
   }
@@ -175,19 +174,13 @@ class DiskDisastersTest {
   }
 
   @Test
-  void withAnySuccessorFollowedAClusterThatWasCreatedByMistakeCallsEveryKeyAbsent() {
+  void withNoCheckOfIdsAClusterThatWasCreatedByMistakeCallsEveryKeyAbsent() {
     assertCaught(
         "failureWithAMistakenCreation",
         "gave the old",
-        "core.link.ClusterId",
-        "isHeirOf",
-        code -> code.iconst_1().ireturn());
-  }
-
-  @Test
-  void withNoSuccessorFollowedNothingWorksAgain() {
-    assertCaught(
-        "RECOVERY", "core.link.ClusterTracker", "succeeds", code -> code.iconst_0().ireturn());
+        "core.link.Affiliation",
+        "mismatch",
+        code -> code.aconst_null().areturn());
   }
 
   private static ClassDesc describe(Class<?> type) {

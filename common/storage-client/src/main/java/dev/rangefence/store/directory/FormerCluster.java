@@ -18,6 +18,10 @@ public sealed interface FormerCluster {
   @Tag(0)
   record StillHere() implements FormerCluster {}
 
+  /** Follows {@link StillHere}, unless the node remembers its cluster at other addresses only. */
+  @Tag(2)
+  record LivedHere() implements FormerCluster {}
+
   @Tag(1)
   record Heard() implements FormerCluster {}
 }

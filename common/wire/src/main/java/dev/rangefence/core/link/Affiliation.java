@@ -2,7 +2,6 @@ package dev.rangefence.core.link;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.codec.AtMost;
-import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.time.Timer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster that one process belongs to, and the checks that keep its links inside it (I1). Every
- * link ends when the id changes, so no link carries messages of two clusters. For any thread.
+ * The cluster that one process belongs to, and the checks that keep its links inside it (I1). It
+ * joins once and for good (I3), which ends the links that it had without an id. For any thread.
  *
  * <p>A process starts with no id, and takes that of the first server that it dials. One that has a
  * better source, such as its disk or a {@link ClusterTracker}, calls {@link #stopAdopting} first.
@@ -23,10 +22,9 @@ public final class Affiliation {
   private final KnownControllers controllers = new KnownControllers();
   private volatile @Nullable ClusterId id;
   private volatile boolean adopting = true;
-  private volatile boolean onlyHeirs;
   private volatile SignOfLife signOfLife = SignOfLife.NONE;
   private Consumer<ClusterId> disk = unused -> {};
-  private boolean fixed;
+  private boolean onDisk;
 
   /**
    * The latest proof that a cluster was at work.
@@ -74,63 +72,35 @@ public final class Affiliation {
 
   /**
    * Makes the id last: it is {@code stored} if there is one, and otherwise goes to {@code disk}
-   * before any link uses it. Such an id never changes.
+   * before any link uses it.
    */
   public synchronized void keepOn(Consumer<ClusterId> disk, @Nullable ClusterId stored) {
     this.disk = disk;
     this.id = stored;
-    this.fixed = true;
+    this.onDisk = true;
     stopAdopting();
   }
 
-  /**
-   * For a process whose callers rely on what it has told them. An empty cluster, or one with other
-   * data, would call their bans absent (I3).
-   */
-  public void followOnlyHeirs() {
-    onlyHeirs = true;
-  }
-
-  boolean followsOnlyHeirs() {
-    return onlyHeirs;
-  }
-
-  boolean refusesDataOf(ClusterId theirs, ClusterId ours) {
-    return onlyHeirs && !theirs.isHeirOf(ours);
-  }
-
-  synchronized boolean isFixed() {
-    return fixed;
+  synchronized boolean isOnDisk() {
+    return onDisk;
   }
 
   /** Joins {@code cluster} unless this process has one, and says whether it now belongs there. */
   public boolean join(ClusterId cluster) {
-    change(null, cluster);
-    return cluster.equals(id);
-  }
-
-  /** Replaces {@code from} by {@code to}. Does nothing if the id is no longer {@code from}. */
-  public void change(@Nullable ClusterId from, @Nullable ClusterId to) {
     List<Runnable> told;
     synchronized (this) {
-      if (!Objects.equals(id, from)) {
-        return;
+      if (id != null) {
+        return cluster.equals(id);
       }
-      Invariant.check(from == null || !fixed, "an id on disk never changes (I1)");
-      if (to != null) {
-        disk.accept(to);
-      }
-      id = to;
-      signOfLife = SignOfLife.NONE;
-      if (from != null) {
-        controllers.forget();
-      }
+      disk.accept(cluster);
+      id = cluster;
       told = List.copyOf(watchers);
     }
     told.forEach(Runnable::run);
+    return true;
   }
 
-  /** Runs {@code watcher} after each change, on the thread that made it, until it is cancelled. */
+  /** Runs {@code watcher} on the thread that joins a cluster, unless it is cancelled first. */
   public synchronized Timer watch(Runnable watcher) {
     watchers.add(watcher);
     return () -> unwatch(watcher);

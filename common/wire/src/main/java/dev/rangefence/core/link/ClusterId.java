@@ -10,16 +10,15 @@ import java.util.regex.Pattern;
  * One cluster, from its founding until its disks are wiped (I1). A name is not enough: two clusters
  * may share one, and so do a cluster and the one that is created in its place.
  *
- * <p>An id says where its cluster was founded, and from which other it was restored. Every
- * handshake carries an id, so nobody has to store or relay either (I3).
+ * <p>An id says where its cluster was founded, by which one that was created by mistake knows the
+ * cluster that it has displaced (G18).
  *
- * @param foundedMillis the founder's wall clock, which decides nothing that a process follows
- * @param random drawn, but for the bits that hold hashes of the founder's address and of the origin
+ * @param foundedMillis the founder's wall clock
+ * @param random drawn, but for the bits that hold a hash of the founder's address
  */
 public record ClusterId(long foundedMillis, long random) {
   private static final Pattern TEXT = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}");
 
-  private static final long ORIGIN_BITS = 0xffff_fff0_0000_0000L;
   private static final long PLACE_BITS = 0x0000_000f_ffff_0000L;
 
   public static ClusterId draw(RandomGenerator random, long wallMillis) {
@@ -28,24 +27,12 @@ public record ClusterId(long foundedMillis, long random) {
 
   /** This id, marked as drawn by the controller at {@code founder}. */
   public ClusterId foundedAt(Address founder) {
-    return marked(PLACE_BITS, founder.toString());
+    long place = Key.of(founder.toString()).position();
+    return new ClusterId(foundedMillis, (place & PLACE_BITS) | (random & ~PLACE_BITS));
   }
 
   public boolean wasFoundedAt(Address founder) {
     return equals(foundedAt(founder));
-  }
-
-  /** This id, marked as that of a cluster that is restored from {@code origin}. */
-  public ClusterId asHeirOf(ClusterId origin) {
-    return marked(ORIGIN_BITS, origin.toString());
-  }
-
-  public boolean isHeirOf(ClusterId origin) {
-    return equals(asHeirOf(origin));
-  }
-
-  private ClusterId marked(long bits, String text) {
-    return new ClusterId(foundedMillis, (Key.of(text).position() & bits) | (random & ~bits));
   }
 
   public static boolean isId(String text) {

@@ -19,18 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out which cluster a process's addresses lead to, and notices when it has been replaced.
  *
- * <pre>
- * no id --most seeds name one--> member --its successor has taken its addresses--> member of that
- * </pre>
- *
  * <p>One address proves nothing, since a node of another cluster may have taken it over. So the
- * tracker counts answers. While its cluster shows new signs of life it asks one node a second, and
- * otherwise all that it knows of. It moves on only to a <em>successor</em> (I3): a cluster that has
- * more of those addresses than its own has, and whose founder had the address of one of its own
- * controllers. So two clusters that were founded side by side never pass for each other, whatever
- * addresses they swap, and no clock is asked. A client also requires that the successor was
- * restored from its own cluster. A process whose id is on disk never moves, and only says what it
- * has found. One loop only.
+ * tracker counts answers, and joins the cluster that most seeds name. While that shows new signs of
+ * life it asks one node a second, and otherwise all that it knows of.
+ *
+ * <p>The process never leaves its cluster (I3). Nothing that it can see tells a restore in that
+ * cluster's place from a copy with older values, so the tracker only says what it has found, and
+ * that a restart would join it. One loop only.
  */
 public final class ClusterTracker implements AutoCloseable {
   private static final Logger LOG = Log.named(ClusterTracker.class.getName());
@@ -50,22 +45,22 @@ public final class ClusterTracker implements AutoCloseable {
   /** The most addresses of each kind that one count asks. */
   public static final int SAMPLE = 5;
 
-  /** What the process does about a successor. */
-  public interface Follower {
+  /** The process that the tracker works for. */
+  public interface Joiner {
     /** Some more addresses of the present cluster's cache servers. */
     default List<Address> servers() {
       return List.of();
     }
 
-    /** Must end with {@link Affiliation#change}, unless the process is closing. */
-    void follow(@Nullable ClusterId from, ClusterId to);
+    /** Must end with {@link Affiliation#join}, unless the process is closing. */
+    void join(ClusterId cluster);
   }
 
   private final Affiliation affiliation;
   private final Caller<ClusterQuery> caller;
   private final Loop loop;
   private final List<Address> seeds;
-  private final Follower follower;
+  private final Joiner joiner;
   private @Nullable Address contact;
   private int answersWithoutNews;
   private int firstSeed;
@@ -77,20 +72,19 @@ public final class ClusterTracker implements AutoCloseable {
   private volatile boolean displaced;
 
   /** Starts to ask {@code seeds}, which are controllers or cache servers. From any thread. */
-  public ClusterTracker(Network network, Loop loop, List<Address> seeds, Follower follower) {
+  public ClusterTracker(Network network, Loop loop, List<Address> seeds, Joiner joiner) {
     this.affiliation = network.affiliation();
     this.caller = new Caller<>(network, ClusterQuery.PROTOCOL, loop);
     this.loop = loop;
     this.seeds = List.copyOf(seeds);
-    this.follower = follower;
+    this.joiner = joiner;
     loop.execute(this::ask);
   }
 
-  /** For a process that keeps its id on disk, and so only ever joins one cluster. */
+  /** For a process that keeps its id on disk. */
   public static ClusterTracker forDisk(Network network, Loop loop, List<Address> controllers) {
     network.affiliation().stopAdopting();
-    return new ClusterTracker(
-        network, loop, controllers, (from, to) -> network.affiliation().join(to));
+    return new ClusterTracker(network, loop, controllers, network.affiliation()::join);
   }
 
   /** Why this process cannot work with what is at its addresses, if so. For any thread. */
@@ -136,7 +130,7 @@ public final class ClusterTracker implements AutoCloseable {
     }
 
     affiliation.controllers().and(List.of()).stream().limit(SAMPLE).forEach(all::add);
-    follower.servers().stream().limit(SAMPLE).forEach(all::add);
+    joiner.servers().stream().limit(SAMPLE).forEach(all::add);
     return List.copyOf(all);
   }
 
@@ -176,43 +170,22 @@ public final class ClusterTracker implements AutoCloseable {
       report(null);
     } else if (leading.size() > 1) {
       report("the addresses " + seeds + " belong to different clusters: " + leading);
-    } else if (ours != null && !mayFollow(leading.get(0), ours)) {
+    } else if (ours != null) {
       report(strangers(leading.get(0), ours));
       displaced = 2 * most > Math.min(seeds.size(), SAMPLE);
     } else {
       report(null);
-      LOG.log(
-          ours == null ? Level.DEBUG : Level.WARNING,
-          "joining cluster "
-              + leading.get(0)
-              + (ours == null ? "" : ", which has replaced " + ours));
-      follower.follow(ours, leading.get(0));
+      LOG.log(Level.DEBUG, "joining cluster " + leading.get(0));
+      joiner.join(leading.get(0));
     }
   }
 
-  private boolean mayFollow(ClusterId theirs, ClusterId ours) {
-    return !affiliation.isFixed() && !affiliation.refusesDataOf(theirs, ours) && succeeds(theirs);
-  }
-
-  /**
-   * A cache server's seeds are its controllers. A client's may be wrong, and then only what its own
-   * cluster has told it keeps it from a copy that was restored elsewhere.
-   */
-  private boolean succeeds(ClusterId theirs) {
-    return affiliation
-        .controllers()
-        .and(affiliation.followsOnlyHeirs() ? List.of() : seeds)
-        .stream()
-        .anyMatch(theirs::wasFoundedAt);
-  }
-
   private String strangers(ClusterId theirs, ClusterId ours) {
-    return "this process belongs to cluster %s, but its addresses lead to cluster %s%s. %s"
+    return "this process belongs to cluster %s, but its addresses lead to cluster %s. %s"
         .formatted(
             ours,
             theirs,
-            affiliation.refusesDataOf(theirs, ours) ? ", which was not restored from it" : "",
-            affiliation.isFixed()
+            affiliation.isOnDisk()
                 ? "Its folder may have the only copy of its cluster's data, so keep it. Correct the"
                     + " addresses, or see \"A cluster created by mistake\" in deployment.md. To"
                     + " join the other cluster, restart this node on a new folder"

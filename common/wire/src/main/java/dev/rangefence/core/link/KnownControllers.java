@@ -42,9 +42,4 @@ public final class KnownControllers {
       alive = List.copyOf(controllers);
     }
   }
-
-  synchronized void forget() {
-    alive = List.of();
-    named = List.of();
-  }
 }

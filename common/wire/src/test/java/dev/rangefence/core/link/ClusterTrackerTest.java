@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class ClusterTrackerTest {
   private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
@@ -21,9 +19,6 @@ class ClusterTrackerTest {
   private final SimWorld world = new SimWorld(1);
   private final SimProcess client = world.process("client", Role.CLIENT);
   private final Affiliation affiliation = client.affiliation();
-
-  /** Of the clocks of whatever is founded or started from now on. */
-  private Duration skew = Duration.ZERO;
 
   private final ClusterId ours = found();
 
@@ -50,7 +45,7 @@ class ClusterTrackerTest {
     affiliation.stopAdopting();
 
     try (ClusterTracker tracker =
-        new ClusterTracker(client, client.loop(), addresses(seeds), affiliation::change)) {
+        new ClusterTracker(client, client.loop(), addresses(seeds), affiliation::join)) {
       world.runUntil(() -> ours.equals(affiliation.id()), Duration.ofMillis(500));
       assertThat(tracker.trouble()).isEmpty();
     }
@@ -68,82 +63,18 @@ class ClusterTrackerTest {
   }
 
   @Test
-  void aClusterThatWasCreatedInPlaceOfOursIsFollowed() {
+  void aClusterThatIsFoundedInPlaceOfOursIsNotFollowed() {
     NODES.forEach(node -> start(node, ours));
-    track(NODES);
+    ClusterTracker tracker = track(NODES);
 
-    world.processes().stream()
-        .filter(process -> !process.equals(client))
-        .forEach(SimProcess::crash);
-    world.runFor(Duration.ofSeconds(1));
-    ClusterId successor = found();
-    NODES.forEach(node -> start(node, successor));
-    world.runFor(Duration.ofSeconds(5));
-
-    assertThat(affiliation.id()).isEqualTo(successor);
-  }
-
-  @Test
-  void aClientStaysWithItsClusterAndSaysWhyIfAnEmptyOneTakesItsPlace() {
-    ClusterTracker tracker = trackAsAClient();
-
-    replaceWith(this::found);
+    ClusterId next = replaceWith(this::found);
 
     assertThat(affiliation.id()).isEqualTo(ours);
-    assertThat(tracker.trouble()).get().asString().contains("not restored from it", "restart it");
+    assertThat(tracker.trouble()).get().asString().contains(ours + "", next + "", "restart it");
   }
 
   @Test
-  void aClientFollowsARestoreOfItsClusterAndThenARestoreOfThat() {
-    trackAsAClient();
-
-    ClusterId first = replaceWith(() -> found().asHeirOf(ours));
-    assertThat(affiliation.id()).isEqualTo(first);
-
-    ClusterId second = replaceWith(() -> found().asHeirOf(first));
-    assertThat(affiliation.id()).isEqualTo(second);
-  }
-
-  @Test
-  void aClientFollowsNoRestoreOfAnotherClusterNorOfOneThatItHasLeft() {
-    trackAsAClient();
-    ClusterId heir = replaceWith(() -> found().asHeirOf(ours));
-
-    replaceWith(() -> found().asHeirOf(found()));
-    replaceWith(() -> found().asHeirOf(ours));
-
-    assertThat(affiliation.id()).isEqualTo(heir);
-  }
-
-  @Test
-  void aClientDoesNotFollowACopyThatWasRestoredForADrillWhileItsClusterWorked() {
-    trackAsAClient();
-    ClusterId drill = foundElsewhere().asHeirOf(ours);
-    world.runFor(Duration.ofSeconds(3));
-
-    replaceWith(() -> drill);
-
-    assertThat(affiliation.id()).isEqualTo(ours);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only clocks could tell such a copy from a new restore of the same backup",
-      withExceptions = AssertionFailedError.class)
-  void aClientDoesNotFollowACopyThatWasRestoredInPlaceAndGivenUp() {
-    ClusterId givenUp = found().asHeirOf(ours);
-    trackAsAClient();
-
-    replaceWith(() -> givenUp);
-
-    assertThat(affiliation.id()).isEqualTo(ours);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only clocks could tell such a cluster from one that was just created",
-      withExceptions = AssertionFailedError.class)
-  void aCacheServerDoesNotFollowAClusterThatWasCreatedInPlaceAndGivenUp() {
+  void aClusterThatWasFoundedInPlaceAndGivenUpIsNotFollowedWhenItReturns() {
     ClusterId givenUp = found();
     NODES.forEach(node -> start(node, ours));
     track(NODES);
@@ -154,90 +85,25 @@ class ClusterTrackerTest {
   }
 
   @Test
-  void aClientDoesNotFollowACopyForADrillWhoseClocksAreAnHourAhead() {
-    trackAsAClient();
-    skew = Duration.ofHours(1);
-    ClusterId drill = foundElsewhere().asHeirOf(ours);
-    world.runFor(Duration.ofSeconds(3));
+  void theComplaintEndsWhenOursIsBack() {
+    NODES.forEach(node -> start(node, ours));
+    ClusterTracker tracker = track(NODES);
+    replaceWith(this::found);
 
-    replaceWith(() -> drill);
+    replaceWith(() -> ours);
 
-    assertThat(affiliation.id()).isEqualTo(ours);
+    assertThat(tracker.trouble()).isEmpty();
   }
 
   @Test
-  void aClientThatWasGivenAnIdAndTheAddressesOfACopyDoesNotFollowThat() {
-    affiliation.followOnlyHeirs();
+  void aProcessThatWasGivenAnIdJoinsNoOther() {
     affiliation.join(ours);
-    ClusterId copy = found().asHeirOf(ours);
-    NODES.forEach(node -> start(node, copy));
+    ClusterId other = found();
+    NODES.forEach(node -> start(node, other));
 
     track(NODES);
 
     assertThat(affiliation.id()).isEqualTo(ours);
-  }
-
-  @Test
-  void aSuccessorWhoseClocksAreAnHourBehindIsFollowed() {
-    NODES.forEach(node -> start(node, ours));
-    track(NODES);
-
-    NODES.forEach(node -> world.process(node, Role.CONTROLLER).crash());
-    world.runFor(Duration.ofSeconds(8));
-    skew = Duration.ofHours(-1);
-    ClusterId successor = found();
-    NODES.forEach(node -> start(node, successor));
-    world.runFor(Duration.ofSeconds(5));
-
-    assertThat(affiliation.id()).isEqualTo(successor);
-  }
-
-  @Test
-  void aContemporaryWhoseClocksAreAnHourBehindIsNotFollowedHoweverLongOursIsSilent() {
-    NODES.forEach(node -> start(node, ours));
-    track(NODES);
-    skew = Duration.ofHours(-1);
-    ClusterId contemporary = foundElsewhere();
-    world.runFor(Duration.ofSeconds(3));
-
-    NODES.forEach(node -> world.process(node, Role.CONTROLLER).crash());
-    world.runFor(A_WHILE);
-    NODES.forEach(node -> start(node, contemporary));
-    world.runFor(A_WHILE);
-
-    assertThat(affiliation.id()).isEqualTo(ours);
-  }
-
-  @Test
-  void aContemporaryThatStoppedWorkingWhileYoungIsNotFollowed() {
-    NODES.forEach(node -> start(node, ours));
-    track(NODES);
-    ClusterId contemporary = foundElsewhere();
-    var lastSign = new Affiliation.SignOfLife(contemporary.foundedMillis() + 1, List.of());
-    world.runFor(Duration.ofSeconds(3));
-
-    for (String name : NODES) {
-      SimProcess node = world.process(name, Role.CONTROLLER);
-      node.affiliation().join(contemporary);
-      node.affiliation().note(contemporary, lastSign);
-      ClusterQuery.serve(node, node.loop(), node.affiliation());
-    }
-    world.runFor(A_WHILE);
-
-    assertThat(affiliation.id()).isEqualTo(ours);
-  }
-
-  @Test
-  void aSuccessorWhoseClocksAreAnHourBehindIsFollowedHoweverSoonItCame() {
-    NODES.forEach(node -> start(node, ours));
-    track(NODES);
-
-    skew = Duration.ofHours(-1);
-    ClusterId successor = found();
-    NODES.forEach(node -> start(node, successor));
-    world.runFor(A_WHILE);
-
-    assertThat(affiliation.id()).isEqualTo(successor);
   }
 
   @Test
@@ -267,7 +133,7 @@ class ClusterTrackerTest {
   }
 
   @Test
-  void aProcessWithItsIdOnDiskFollowsNoSuccessor() {
+  void aProcessWithItsIdOnDiskIsToldToKeepItsFolder() {
     affiliation.keepOn(id -> {}, ours);
     ClusterId successor = found();
     NODES.forEach(node -> start(node, successor));
@@ -276,12 +142,6 @@ class ClusterTrackerTest {
 
     assertThat(affiliation.id()).isEqualTo(ours);
     assertThat(tracker.trouble()).get().asString().contains("so keep it");
-  }
-
-  private ClusterTracker trackAsAClient() {
-    affiliation.followOnlyHeirs();
-    NODES.forEach(node -> start(node, ours));
-    return track(NODES);
   }
 
   private ClusterId replaceWith(Supplier<ClusterId> founding) {
@@ -296,7 +156,7 @@ class ClusterTrackerTest {
   private ClusterTracker track(List<String> seeds) {
     affiliation.stopAdopting();
     ClusterTracker tracker =
-        new ClusterTracker(client, client.loop(), addresses(seeds), affiliation::change);
+        new ClusterTracker(client, client.loop(), addresses(seeds), affiliation::join);
     world.runFor(A_WHILE);
     return tracker;
   }
@@ -311,14 +171,13 @@ class ClusterTrackerTest {
 
   private ClusterId foundAt(String node) {
     world.runFor(Duration.ofMillis(10));
-    return ClusterId.draw(world.random(), client.clock().wallMillis() + skew.toMillis())
+    return ClusterId.draw(world.random(), client.clock().wallMillis())
         .foundedAt(SimWorld.addressOf(node));
   }
 
   /** Starts a controller of {@code cluster} that is at work for as long as it runs. */
   private void start(String name, ClusterId cluster) {
     SimProcess node = world.process(name, Role.CONTROLLER);
-    long skewMillis = skew.toMillis();
     node.affiliation().join(cluster);
     ClusterQuery.serve(node, node.loop(), node.affiliation());
     node.loop()
@@ -328,8 +187,7 @@ class ClusterTrackerTest {
                 node.affiliation()
                     .note(
                         cluster,
-                        new Affiliation.SignOfLife(
-                            client.clock().wallMillis() + skewMillis, addresses(NODES))));
+                        new Affiliation.SignOfLife(client.clock().wallMillis(), addresses(NODES))));
   }
 
   private static List<Address> addresses(List<String> names) {

@@ -46,16 +46,16 @@ class ClusterIdTest {
   }
 
   @Test
-  void anOpenLinkCarriesNothingOnceItsServerHasChangedClusters() {
-    Affiliation server = member(OURS);
+  void aLinkThatOpenedWithNoIdCarriesNothingOnceItsServerHasJoinedAnotherCluster() {
+    Affiliation server = new Affiliation();
     Address address = start(server);
     Echoes.ping(caller, address).join();
 
-    server.change(OURS, THEIRS);
+    network.affiliation().join(OURS);
+    server.join(THEIRS);
 
     assertThatThrownBy(Echoes.ping(caller, address)::join).hasCauseInstanceOf(CallFailure.class);
-    network.affiliation().change(OURS, THEIRS);
-    assertThat(Echoes.ping(caller, address)).succeedsWithin(Echoes.PATIENCE);
+    assertThat(network.affiliation().join(THEIRS)).isFalse();
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +94,6 @@ public final class CopyTable {
   /** The slots of all shards, which count against the limit as the sketch does. */
   private long slotsBytes;
 
-  private final AtomicInteger timesCleared = new AtomicInteger();
   private volatile @Nullable Board board;
   private volatile int size;
   private volatile long usedBytes;
@@ -216,16 +214,6 @@ public final class CopyTable {
     return leaseAccount;
   }
 
-  /** Drops every copy, when they turn out to be another cluster's (I3). */
-  public void clear() {
-    dropAll();
-    timesCleared.incrementAndGet();
-    Board shownOn = board;
-    if (shownOn != null) {
-      shownOn.endAll();
-    }
-  }
-
   /** Drops every copy, and leaves its memory to the process's other clients. */
   public void dropAll() {
     for (CopyShard shard : shards) {
@@ -237,11 +225,6 @@ public final class CopyTable {
     usedBytes = 0;
     values.leave();
     room.vacate();
-  }
-
-  /** Any thread may ask. */
-  int timesCleared() {
-    return timesCleared.get();
   }
 
   /** The key's slot, which the next two methods take until the table changes, or a negative. */

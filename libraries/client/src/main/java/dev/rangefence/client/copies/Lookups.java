@@ -82,9 +82,7 @@ public final class Lookups {
       return true;
     }
     for (Lookups other : others) {
-      // Each client learns of a new cluster on its own loop (I3).
-      if (other.table.timesCleared() == table.timesCleared()
-          && other.find(number, key, nowNanos, nowMillis)) {
+      if (other.find(number, key, nowNanos, nowMillis)) {
         return true;
       }
     }

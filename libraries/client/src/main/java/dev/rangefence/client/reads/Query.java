@@ -1,7 +1,6 @@
 package dev.rangefence.client.reads;
 
 import dev.rangefence.client.Delay;
-import dev.rangefence.client.Reason;
 import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.Lookups;
 import dev.rangefence.client.links.Call;
@@ -329,10 +328,6 @@ public final class Query<T> extends AdmittedRead<T> {
 
   /** Takes the clocks as they were once the last answer had arrived, the wall clock read last. */
   private void endRound(long nowNanos, long nowMillis) {
-    if (set.mayMixClusters(reads.clusterNumber())) {
-      fail(new Failure(Reason.UNAVAILABLE, "the cluster was created anew during the read"));
-      return;
-    }
     set.checkClocks(nowNanos, nowMillis);
     if (set.isContradicted() || set.isSnapshot() || confirmByLeases(nowNanos, nowMillis)) {
       deliver();

@@ -45,7 +45,6 @@ public final class ReadSet {
     static final Timed HIT = new Timed(0, 0, Spans.ALONE);
   }
 
-  private final int clusterNumber;
   private final long startNanos;
   private Key[] keys;
   private int size;
@@ -90,18 +89,13 @@ public final class ReadSet {
   private long clockCheckMillis;
 
   /** Takes the clocks as they were at the start of the read, the wall clock read first. */
-  public ReadSet(Key[] keys, int clusterNumber, long startNanos, long startMillis) {
-    this(keys, null, clusterNumber, startNanos, startMillis);
+  public ReadSet(Key[] keys, long startNanos, long startMillis) {
+    this(keys, null, startNanos, startMillis);
   }
 
   /** What {@code provisional} throws is thrown from {@code record}. */
   public ReadSet(
-      Key[] keys,
-      @Nullable ProvisionalReader provisional,
-      int clusterNumber,
-      long startNanos,
-      long startMillis) {
-    this.clusterNumber = clusterNumber;
+      Key[] keys, @Nullable ProvisionalReader provisional, long startNanos, long startMillis) {
     this.keys = keys;
     this.size = keys.length;
     this.versions = new long[keys.length];
@@ -365,11 +359,6 @@ public final class ReadSet {
       shown = new BitSet();
     }
     shown.set(slot);
-  }
-
-  /** Whether its answers could be from two clusters, now that the client is at this one. */
-  boolean mayMixClusters(int currentClusterNumber) {
-    return size > 1 && clusterNumber != currentClusterNumber;
   }
 
   /** Whether a key has changed whose answer a caller has seen. */

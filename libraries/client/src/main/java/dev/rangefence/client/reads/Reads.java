@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +65,6 @@ public final class Reads {
 
   private int keysAtDeputies;
   private long lastNumber;
-  private final AtomicInteger clusterNumber = new AtomicInteger();
 
   public Reads(
       Loop loop,
@@ -125,17 +123,6 @@ public final class Reads {
 
   KeysCall.Scratch scratch() {
     return scratch;
-  }
-
-  /** Counts the clusters that this client has left for a successor. Any thread may ask. */
-  public int clusterNumber() {
-    return clusterNumber.get();
-  }
-
-  /** Drops the copies, and dooms the open snapshots, which may hold the old cluster's values. */
-  public void forgetCluster() {
-    clusterNumber.incrementAndGet();
-    copies.clear();
   }
 
   /** A positive number that this client has not used before. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * would not notice. So one that locates keys also keeps a request open at a <em>witness</em>.
  */
 final class MapFollower {
-  /** A map that no server catches up with is from before the whole cluster was restored. */
+  /** A map that no server catches up with may be from before a recovery on storage that went back. */
   private static final long MAX_AHEAD_NANOS = 2_000_000_000;
 
   private static final Duration MAP_QUIET = Duration.ofSeconds(1);
@@ -73,6 +73,12 @@ final class MapFollower {
 
   private long unreachedSinceNanos;
 
+  /**
+   * The newest map that was given up for an older one. The server that had the older one may only
+   * have drained, so this one's servers are still asked, until some map is as new.
+   */
+  private RangeMap dropped = RangeMap.EMPTY;
+
   MapFollower(
       List<Address> seeds, Loop loop, Connections connections, Retries retries, Outages outages) {
     this.seeds = seeds;
@@ -95,16 +101,6 @@ final class MapFollower {
   /** Any thread may ask. */
   RangeMap map() {
     return map;
-  }
-
-  /** Goes back to the seeds, with no map. */
-  void forget() {
-    map = RangeMap.EMPTY;
-    source = null;
-    witness = null;
-    sourceEpoch = 0;
-    unreachedEpoch = 0;
-    candidates = seeds;
   }
 
   /** Asks the next server in turn for its epoch. */
@@ -206,6 +202,7 @@ final class MapFollower {
 
   void onEpochSeen(Connection connection, long mapEpoch) {
     if (mapEpoch > 0 && neverCaughtUp(mapEpoch)) {
+      dropped = map.epoch() > dropped.epoch() ? map : dropped;
       map = RangeMap.EMPTY;
       unreachedEpoch = 0;
     }
@@ -278,6 +275,8 @@ final class MapFollower {
   private void onServersChanged() {
     LinkedHashSet<Address> known = new LinkedHashSet<>(seeds);
     map.servers().forEach(server -> known.add(server.address()));
+    dropped = map.epoch() < dropped.epoch() ? dropped : RangeMap.EMPTY;
+    dropped.servers().forEach(server -> known.add(server.address()));
     candidates = new ArrayList<>(known);
     connections.retain(known);
     outages.onServersChanged(known);

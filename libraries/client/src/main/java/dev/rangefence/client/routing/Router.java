@@ -41,9 +41,8 @@ public final class Router implements ConnectionListener {
   private final Blackout blackout;
   private final Consumer<int[]> recall;
   private final LeaseAccount leaseAccount;
-  private final Runnable onOtherCluster;
   private final MapFollower maps;
-  private final ClusterFollower cluster;
+  private final ClusterJoiner cluster;
   private final NameAsker names;
   private final CrowdedKeys crowded;
   private int ticks;
@@ -56,9 +55,7 @@ public final class Router implements ConnectionListener {
       Ticker ticker,
       Retries retries,
       Consumer<int[]> recall,
-      LeaseAccount leaseAccount,
-      Runnable onOtherCluster) {
-    this.onOtherCluster = onOtherCluster;
+      LeaseAccount leaseAccount) {
     this.seeds = seeds;
     this.ticker = ticker;
     this.retries = retries;
@@ -72,7 +69,7 @@ public final class Router implements ConnectionListener {
     this.outages = new Outages(loop.clock());
     this.blackout = new Blackout(loop.clock());
     this.maps = new MapFollower(seeds, loop, connections, retries, outages);
-    this.cluster = new ClusterFollower(network, loop, maps, this::onClusterChanged);
+    this.cluster = new ClusterJoiner(network, loop, maps, this::onJoined);
     this.names = new NameAsker(network, loop, connections);
     this.crowded = new CrowdedKeys(loop, connections);
     network.alsoLookUpWith(names::ask);
@@ -84,13 +81,7 @@ public final class Router implements ConnectionListener {
     maps.start(randomChoice);
   }
 
-  /** For a successor of its cluster, the client starts afresh and drops its copies (I3). */
-  private void onClusterChanged(boolean replaced) {
-    if (replaced) {
-      maps.forget();
-      connections.closeAll(Closure.lost("the cluster has been created anew"));
-      onOtherCluster.run();
-    }
+  private void onJoined() {
     connections.forgetClosed();
     maps.searchIfNoSource();
     retries.release();

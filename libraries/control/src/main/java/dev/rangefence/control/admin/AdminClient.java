@@ -24,7 +24,6 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.link.CallFailure;
 import dev.rangefence.core.link.Caller;
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -91,19 +90,7 @@ public final class AdminClient implements AutoCloseable {
    * @param closed whether the cluster is to be loaded before it answers applications
    */
   public CompletableFuture<Void> create(boolean closed) {
-    return create(closed, null);
-  }
-
-  /**
-   * As {@link #create(boolean)}.
-   *
-   * @param origin the cluster whose data the new one is to have, and whose clients may follow it
-   */
-  public CompletableFuture<Void> create(boolean closed, @Nullable ClusterId origin) {
-    return order(
-        origin == null
-            ? new AdminMessage.Create(closed)
-            : new AdminMessage.CreateHeir(closed, origin));
+    return order(new AdminMessage.Create(closed));
   }
 
   /** The cache servers that {@link #status} no longer lists, because their leases ran out. */

@@ -153,18 +153,18 @@ public sealed interface AdminMessage {
   /**
    * An operator's word to found a cluster on empty storage (I8). It counts for one look at storage,
    * and gets {@link Done} once the cluster works.
+   *
+   * @param closed whether the cluster is to be loaded before it answers applications
    */
-  sealed interface Founding extends AdminMessage {
-    /** Whether the cluster is to be loaded before it answers applications. */
-    boolean closed();
-  }
-
   @Tag(13)
-  record Create(boolean closed) implements Founding {}
+  record Create(boolean closed) implements AdminMessage {}
 
-  /** The new cluster is to have the data of {@code origin}, whose clients may follow it (I3). */
+  /**
+   * How release 0.5 begins a restore. Its clients would follow a cluster whose id names their own,
+   * so it counts as a plain {@link Create}.
+   */
   @Tag(91)
-  record CreateHeir(boolean closed, ClusterId origin) implements Founding {}
+  record CreateHeir(boolean closed, ClusterId origin) implements AdminMessage {}
 
   /** The controllers and all the storage that they hear are empty, and wait for {@link Create}. */
   @Tag(41)

@@ -42,8 +42,7 @@ public final class FailedWrites {
     long refused = now.refused() - then.refused();
     long stalled = now.stalled() - then.stalled();
     long unknown = now.unknown() - then.unknown();
-    // The counts begin again in a cluster that is created anew.
-    return all < 0 || 1000 * (refused + stalled + unknown) <= all
+    return 1000 * (refused + stalled + unknown) <= all
         ? Optional.empty()
         : Optional.of(
             "of "

@@ -2,13 +2,13 @@ package dev.rangefence.controller.witness;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whose storage the controllers have before them. It works before they have an id. */
@@ -36,20 +36,20 @@ public interface StorageSurvey {
   /** Hears whether the cluster is open to applications (I9), before any node can have joined it. */
   default void noteOpen(boolean open) {}
 
+  /** Whether storage is a copy that still has its original's id (H12). Like {@link #survey}. */
+  default CompletableFuture<Boolean> isACopy() {
+    return completedFuture(false);
+  }
+
+  /**
+   * Yields the id for a recovery: {@code found}, unless storage is a copy and takes a fresh one.
+   */
+  default CompletableFuture<ClusterId> idToRecover(ClusterId found, Supplier<ClusterId> fresh) {
+    return completedFuture(found);
+  }
+
   /** For a database, which {@code store} must have been opened on. */
   static StorageSurvey of(ExternalStorage database, Store store, Loop loop) {
-    return ours ->
-        database
-            .clusterId()
-            .thenComposeAsync(
-                theirs -> {
-                  database.belongTo(ours == null ? theirs : ours);
-                  return ours == null
-                      ? store
-                          .highestToken()
-                          .thenApply(highest -> new Finding(theirs, highest.isAbove(Token.NONE)))
-                      : completedFuture(new Finding(theirs, true));
-                },
-                loop);
+    return new DatabaseSurvey(database, store, loop);
   }
 }

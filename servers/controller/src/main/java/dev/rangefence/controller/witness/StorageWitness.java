@@ -121,10 +121,14 @@ public final class StorageWitness {
   private final List<Runnable> afterNextLook = new ArrayList<>();
   private final DatabaseCheck databaseCheck;
   private @Nullable Recovery recovery;
-  private AdminMessage.@Nullable Founding word;
+  private AdminMessage.@Nullable Create word;
   private volatile boolean awaitsWord;
   private boolean tookWord;
   private boolean recoveryWanted;
+
+  /** The cluster that the latest request to recover has named, if any. */
+  private @Nullable ClusterId meant;
+
   private boolean vouched;
   private boolean looking;
   private boolean disputed;
@@ -198,7 +202,7 @@ public final class StorageWitness {
   }
 
   /** Has the next look found a cluster, if it still finds none. */
-  public void create(AdminMessage.Founding request) {
+  public void create(AdminMessage.Create request) {
     word = request;
   }
 
@@ -211,7 +215,8 @@ public final class StorageWitness {
   }
 
   /** Starts a recovery unless one is under way, and says how far it has got. */
-  public String recover() {
+  public String recover(@Nullable ClusterId named) {
+    meant = named;
     recoveryWanted = true;
     return recovery != null
         ? recovery.progress()
@@ -275,7 +280,7 @@ public final class StorageWitness {
     afterNextLook.clear();
     lookedWallMillis = leaderTerm.loop().clock().wallMillis();
     ClusterId ours = state.witnessState().cluster();
-    AdminMessage.Founding given = word;
+    AdminMessage.Create given = word;
     word = null;
     leaveFormerDatabase()
         .thenCompose(_ -> survey.survey(ours))
@@ -343,18 +348,32 @@ public final class StorageWitness {
 
   /** Takes storage's id, or draws one for storage that is new or from before there were ids. */
   private CompletableFuture<Void> identify(
-      StorageSurvey.Finding found, AdminMessage.@Nullable Founding given) {
+      StorageSurvey.Finding found, AdminMessage.@Nullable Create given) {
     ClusterId onDisk = affiliation.id();
     boolean servedBefore =
         state.ranges().all().stream().anyMatch(range -> range.shownToken().isAbove(Token.NONE));
     if ((onDisk != null && !onDisk.equals(found.cluster())) || (servedBefore && !found.used())) {
       return halt(Halt.OTHER_STORAGE);
-    } else if (found.used() && !state.hasBegun() && !recoveryWanted) {
+    } else if (found.used() && !state.hasBegun() && !isToRecover(found)) {
       return halt(Halt.STATE_LOST);
     } else if (!found.used() && !isWord(given)) {
       return awaitWord();
     }
-    ClusterId id = found.cluster() != null ? found.cluster() : drawId(given);
+    ClusterId id = found.cluster() != null ? found.cluster() : drawId();
+    return found.used() && !state.hasBegun() && onDisk == null
+        ? survey
+            .idToRecover(id, this::drawId)
+            .thenComposeAsync(own -> take(own, found, given), leaderTerm::soon)
+        : take(id, found, given);
+  }
+
+  /** Storage may have changed since the request was checked. */
+  private boolean isToRecover(StorageSurvey.Finding found) {
+    return recoveryWanted && (meant == null || meant.equals(found.cluster()));
+  }
+
+  private CompletableFuture<Void> take(
+      ClusterId id, StorageSurvey.Finding found, AdminMessage.@Nullable Create given) {
     LOG.log(Level.INFO, "the cluster's id is " + id);
     foundNanos = leaderTerm.nanos();
     takeWord();
@@ -364,10 +383,9 @@ public final class StorageWitness {
             : new Command.Create(id, given != null && given.closed(), ClusterVersion.CURRENT));
   }
 
-  private ClusterId drawId(AdminMessage.@Nullable Founding given) {
+  private ClusterId drawId() {
     Loop loop = leaderTerm.loop();
-    ClusterId id = ClusterId.draw(loop.random(), loop.clock().wallMillis()).foundedAt(self);
-    return given instanceof AdminMessage.CreateHeir heir ? id.asHeirOf(heir.origin()) : id;
+    return ClusterId.draw(loop.random(), loop.clock().wallMillis()).foundedAt(self);
   }
 
   private void takeWord() {
@@ -380,7 +398,7 @@ public final class StorageWitness {
     return tookWord || !state.witnessState().storageIsNew();
   }
 
-  private static boolean isWord(AdminMessage.@Nullable Founding given) {
+  private static boolean isWord(AdminMessage.@Nullable Create given) {
     return given != null;
   }
 
@@ -397,7 +415,7 @@ public final class StorageWitness {
   }
 
   private CompletableFuture<Void> examine(
-      ClusterId ours, StorageSurvey.Finding found, AdminMessage.@Nullable Founding given) {
+      ClusterId ours, StorageSurvey.Finding found, AdminMessage.@Nullable Create given) {
     boolean onRecord = survey.disputed().orElse(state.witnessState().halt() == Halt.OTHER_STORAGE);
     boolean trusted = ours.equals(found.cluster()) && !disputed && !onRecord;
     disputed = false;
@@ -407,7 +425,7 @@ public final class StorageWitness {
         : halt(Halt.OTHER_STORAGE);
   }
 
-  private CompletableFuture<Void> judge(Findings found, AdminMessage.@Nullable Founding given) {
+  private CompletableFuture<Void> judge(Findings found, AdminMessage.@Nullable Create given) {
     Halt halt = state.witnessState().halt();
     boolean rebuilding = recoveryWanted || halt == Halt.REBUILDING;
     if (vouched && !sawAll && !isBehind(found)) {

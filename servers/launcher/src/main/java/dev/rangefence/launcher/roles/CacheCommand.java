@@ -78,7 +78,7 @@ public final class CacheCommand extends MemberCommand {
           CacheNode.start(
               process.host(),
               settings,
-              () -> store.open(process.host(), compression),
+              store.open(process.host(), compression),
               front(process.host()));
       node.watchHeapNeed(HeapLimit::aimFor);
       return node;

@@ -1,6 +1,5 @@
 package dev.rangefence.launcher.roles;
 
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.StoreAddress;
 import dev.rangefence.node.Host;
@@ -11,7 +10,6 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -58,9 +56,6 @@ final class StoreOption {
 
   /** A controller may have to create the tables, so it does nothing until it has seen them. */
   private static void awaitDatabase(PostgresStorage storage, Host host) {
-    // New tables get this id, by which running cache servers know a successor (I3).
-    storage.belongTo(
-        ClusterId.draw(new SecureRandom(), System.currentTimeMillis()).foundedAt(host.address()));
     Optional<String> logged = Optional.empty();
     while (true) {
       Optional<String> away =

@@ -75,8 +75,9 @@ final class CheckedReaders implements AutoCloseable {
       """;
 
   private final String url;
-  private final RangefenceClient leasing;
-  private final RangefenceClient plain;
+  private final LocalCluster cluster;
+  private volatile RangefenceClient leasing;
+  private volatile RangefenceClient plain;
   private final List<Thread> threads = new ArrayList<>();
   private final LongAdder checked = new LongAdder();
   private final LongAdder failed = new LongAdder();
@@ -90,8 +91,8 @@ final class CheckedReaders implements AutoCloseable {
 
   CheckedReaders(LocalCluster cluster, String url, long seed) {
     this.url = url;
-    this.leasing = cluster.newClient();
-    this.plain = cluster.clientBuilder().copies(Copies.NONE).build();
+    this.cluster = cluster;
+    connectClients();
     this.gateway = cluster.addresses(Role.GATEWAY).getFirst();
     this.redis = new Jedis(gateway.host(), gateway.port());
     Map<String, Function<List<Key>, List<String>>> ways = new LinkedHashMap<>();
@@ -106,6 +107,18 @@ final class CheckedReaders implements AutoCloseable {
       RandomGenerator random = seeds.split();
       threads.add(Thread.ofPlatform().name(name).daemon().start(() -> readOn(way, random)));
     });
+  }
+
+  private void connectClients() {
+    leasing = cluster.newClient();
+    plain = cluster.clientBuilder().copies(Copies.NONE).build();
+  }
+
+  /** For a cluster that was created anew, which no running client follows. */
+  void restartClients() {
+    List<RangefenceClient> former = List.of(leasing, plain);
+    connectClients();
+    former.forEach(RangefenceClient::close);
   }
 
   /** As a process of its own, which can be paused. It answers each line with its tally. */

@@ -245,7 +245,9 @@ final class Episodes {
     cluster.killAll();
     updateQuietPairs();
     cluster.nodes().forEach(LocalNode::wipe);
-    cluster.foundAsHeir();
+    cluster.found();
+    readers.restartClients();
+    client.restart();
     cluster.admin().reserveFronted().join();
   }
 }

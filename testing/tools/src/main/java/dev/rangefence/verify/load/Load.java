@@ -31,8 +31,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +71,7 @@ public final class Load implements AutoCloseable {
   private final KeySpace keys;
   private final Catalog catalog;
   private final SplittableRandom random;
+  private final IntFunction<RecordedClient> connect;
   private volatile boolean resting;
 
   /**
@@ -89,16 +92,20 @@ public final class Load implements AutoCloseable {
     this.keys = new KeySpace(prefix, traffic.keys());
     this.random = new SplittableRandom(seed);
     this.catalog = new Catalog(this, prefix, new SplittableRandom(~seed));
+    this.connect =
+        i -> {
+          String client = name + "-" + (i + 1);
+          ClientBuilder options = builder.get().name(client).compression(true);
+          return new RecordedClient(
+              client, options.copies(COPIES.get(i % COPIES.size())).build(), recorder);
+        };
+    IntStream.range(0, traffic.clients()).mapToObj(connect).forEach(clients::add);
+  }
+
+  /** Replaces its own clients by new ones, as a restart of the applications would. */
+  public void restartClients() {
     for (int i = 0; i < traffic.clients(); i++) {
-      String client = name + "-" + (i + 1);
-      add(
-          client,
-          builder
-              .get()
-              .name(client)
-              .compression(true)
-              .copies(COPIES.get(i % COPIES.size()))
-              .build());
+      clients.set(i, connect.apply(i)).client().close();
     }
   }
 

@@ -54,7 +54,7 @@ final class PausingOwner {
     CacheNode.start(
         host,
         CacheSettings.defaults().withLoops(1).withMemoryBytes(64 << 20),
-        () -> loop -> PausePoint.before(Store.class, real.open(loop), "writeInTurn", changesKey));
+        loop -> PausePoint.before(Store.class, real.open(loop), "writeInTurn", changesKey));
     ProcessHandle.current().parent().orElseThrow().onExit().join();
     System.exit(0);
   }

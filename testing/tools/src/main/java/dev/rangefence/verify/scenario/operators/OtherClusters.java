@@ -12,13 +12,11 @@ import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
-import dev.rangefence.cluster.NodeState;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Route;
 import dev.rangefence.net.Security;
@@ -98,10 +96,10 @@ final class OtherClusters {
   }
 
   /**
-   * The cluster is founded anew on empty disks, as from a backup with no keys, while one cache
-   * server and every client live on with their maps, entries and copies. The first time, the old
-   * map is newer by its number than the new one. The second time, both clusters are young, and
-   * count their versions alike.
+   * The cluster is founded anew on empty disks, while one cache server and every client live on
+   * with their maps, entries and copies. They must fail until they are restarted. The first time,
+   * the old map is newer by its number than the new one. The second time, both clusters are young,
+   * and count their versions alike.
    */
   static void recreated(Run run, Runnable meanwhile) {
     for (int i = 0; i < 2; i++) {
@@ -121,12 +119,11 @@ final class OtherClusters {
       RecordedClient veteran = run.load().clients().getFirst();
       run.await("keys are written", () -> writeUntil(veteran, copied, old, old::containsKey));
       readThroughEveryClient(run, copied);
-      ClusterId origin = ClusterId.parse(run.cluster().access().clusterId().orElseThrow());
       run.destroyData(
           "wipe all but " + survivor, () -> rest.parallelStream().forEach(LocalNode::wipe));
       Steps.bringBack(run, rest);
       meanwhile.run();
-      run.step("create the cluster anew", () -> create(run, origin));
+      run.step("create the cluster anew", () -> create(run));
       rest.forEach(LocalNode::awaitReady);
 
       try (ClusterAccess access = run.cluster().accessWith(Security.none());
@@ -142,28 +139,47 @@ final class OtherClusters {
             made.size() + " of " + COPIED_KEYS + " keys");
       }
       readThroughEveryClient(run, copied);
+      expectOldClientsFail(run, copied.getFirst());
+      Steps.expectExplains(run, survivor, "which outlived its cluster");
+      run.repair(
+          "restart the clients and " + survivor,
+          () -> {
+            survivor.kill();
+            survivor.start();
+            run.load().restartClients();
+          });
       boolean served = Waiting.until(PATIENCE, grants::tryToRewrite);
       run.expect(
-          "the old clients can write to the new cluster",
+          "restarted clients can write to the new cluster",
           served,
           served ? "they do" : "they do not");
       readThroughEveryClient(run, copied);
-      if (survivor.state() != NodeState.UP
-          && !Waiting.until(Steps.ELECTION, () -> survivor.state() == NodeState.UP)) {
-        Steps.expectExplains(run, survivor, "which outlived its cluster");
-        Episode.blackout(_ -> List.of(survivor)).play(run, () -> {});
-      }
     }
   }
 
+  private static void expectOldClientsFail(Run run, Key key) {
+    List<CompletableFuture<String>> reads =
+        run.load().clients().stream()
+            .map(old ->
+                old.read(List.of(key))
+                    .handle((_, failure) ->
+                        failure == null ? "an answer" : ClusterAccess.messageOf(failure)))
+            .toList();
+    List<String> outcomes = reads.stream().map(CompletableFuture::join).distinct().toList();
+    run.expect(
+        "the old clients fail, and say to restart them",
+        outcomes.stream().allMatch(outcome -> outcome.contains("restart it")),
+        outcomes.toString());
+  }
+
   /** The run's own connections may still have the old id, which the new cluster turns away. */
-  private static void create(Run run, ClusterId origin) {
+  private static void create(Run run) {
     try (ClusterAccess access = run.cluster().accessWith(Security.none())) {
       AdminClient admin = access.admin().withTimeout(Duration.ofMinutes(2));
       boolean unasked = admin.isCreated().join();
       run.expect(
           "emptied nodes create no cluster unasked", !unasked, unasked ? "they did" : "they wait");
-      admin.create(false, origin).join();
+      admin.create(false).join();
     }
   }
 

@@ -11,31 +11,23 @@ import dev.rangefence.protocol.map.CacheServer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a client with one cluster, and tells it when the {@link ClusterTracker} moves on (I3). */
-final class ClusterFollower implements ClusterTracker.Follower {
-  /** Hears of each change, on the loop. */
-  interface Listener {
-    /** {@code replaced} is false if the client had belonged to no cluster. */
-    void onClusterChanged(boolean replaced);
-  }
-
+/** Has a client join one cluster, and says why it cannot work with what it finds (I3). */
+final class ClusterJoiner implements ClusterTracker.Joiner {
   private final Network network;
   private final Loop loop;
   private final MapFollower maps;
-  private final Listener listener;
+  private final Runnable onJoined;
   private @Nullable ClusterTracker tracker;
-  private @Nullable ClusterId cluster;
   private Timer watch = Timer.NONE;
 
-  ClusterFollower(Network network, Loop loop, MapFollower maps, Listener listener) {
+  ClusterJoiner(Network network, Loop loop, MapFollower maps, Runnable onJoined) {
     this.network = network;
     this.loop = loop;
     this.maps = maps;
-    this.listener = listener;
+    this.onJoined = onJoined;
   }
 
   void start(List<Address> seeds, int randomChoice) {
@@ -44,17 +36,14 @@ final class ClusterFollower implements ClusterTracker.Follower {
       affiliation.stopAdopting(); // One of them may have been taken over by another cluster.
     }
     watch = affiliation.watch(() -> loop.execute(this::onAffiliationChanged));
-    cluster = affiliation.id();
     List<Address> shuffled = new ArrayList<>(seeds);
     Collections.rotate(shuffled, randomChoice);
     tracker = new ClusterTracker(network, loop, shuffled, this);
   }
 
   private void onAffiliationChanged() {
-    ClusterId former = cluster;
-    cluster = network.affiliation().id();
-    if (tracker != null && !Objects.equals(former, cluster)) {
-      listener.onClusterChanged(former != null);
+    if (tracker != null) {
+      onJoined.run();
     }
   }
 
@@ -67,8 +56,8 @@ final class ClusterFollower implements ClusterTracker.Follower {
   }
 
   @Override
-  public void follow(@Nullable ClusterId from, ClusterId to) {
-    network.affiliation().change(from, to);
+  public void join(ClusterId cluster) {
+    network.affiliation().join(cluster);
   }
 
   /** Why the client cannot settle on a cluster, if that is so. */

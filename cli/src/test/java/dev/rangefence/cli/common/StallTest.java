@@ -1,4 +1,4 @@
-package dev.rangefence.cli.backup;
+package dev.rangefence.cli.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
