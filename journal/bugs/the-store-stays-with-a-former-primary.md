@@ -8,6 +8,6 @@ Found by an independent test of 0.5.0, with real servers behind a forwarder that
 
 **Fix.** Rule H11. The leader logs in anew before it records commits, and twice a second besides. A cache server whose connection shows another instance than the admitted one now searches behind a lone name too, as it did among several. [The decision](../a-login-for-each-record.md) has the options and the cost.
 
-**Tests.** `HistoryTest.noCommitIsAcknowledgedWhileTheNameLeadsElsewhere`, the first three of `PretendersTest`, and the model `former-primaries`. In the test's read-only and synchronous variants, writes now go on 2 s after the move.
+**Tests.** `HistoryTest.noCommitIsAcknowledgedWhileTheNameLeadsElsewhere`, the first three of `PretendersTest`, the simulation's `MovedName`, and the model `former-primaries`. In the test's read-only and synchronous variants, writes now go on 2 s after the move.
 
 **Left.** A write that reaches the former primary in the half second before the leader notices is committed there, and ends as unknown. The cluster then asks for `accept-loss`, although it acknowledged nothing that is missing.

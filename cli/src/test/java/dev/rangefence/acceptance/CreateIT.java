@@ -94,13 +94,17 @@ class CreateIT {
       LocalNode controller = cluster.node("controller-1");
       controller.wipe();
       controller.start();
-      Eventually.passes(() -> cli.run("status").fails(NO, "'rangefence recover'"));
+      Eventually.passes(() -> assertAwaitsRecovery(controller));
 
       cli.run("recover", "--yes", "--cluster", other).fails(REFUSED, id, other);
 
-      cli.run("status").fails(NO, "'rangefence recover'");
+      assertAwaitsRecovery(controller);
       cli.ok("recover", "--yes", "--cluster", id);
     }
+  }
+
+  private static void assertAwaitsRecovery(LocalNode controller) {
+    assertThat(controller.problems()).anyMatch(it -> it.contains("'rangefence recover'"));
   }
 
   @Test

@@ -67,7 +67,8 @@ final class OwnClusterIT {
       database.sql("drop schema rangefence cascade");
       database.runClient("pg_restore", "--exit-on-error", "-d", "postgres", "dump");
       cluster.nodes().forEach(LocalNode::start);
-      Eventually.passes(() -> cli.run("status").fails(1, "'rangefence recover'"));
+      Eventually.passes(() ->
+          assertThat(cluster.node("controller-1").problems()).anyMatch(it -> it.contains("rangefence recover")));
 
       cli.run("recover", "--yes", "--cluster", id).fails(REFUSED, "a copy of cluster " + id);
       cli.ok("recover", "--yes", "--cluster", cluster.name());

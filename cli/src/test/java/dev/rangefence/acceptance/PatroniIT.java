@@ -1,5 +1,6 @@
 package dev.rangefence.acceptance;
 
+import java.sql.ResultSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cluster.Waiting;
@@ -69,7 +70,7 @@ final class PatroniIT {
 
     assertThat(answers(LEADER, "/config", "PATCH", "{\"pause\": true}", "")).isTrue();
     await("it is paused", () -> answers(DRILL, "/patroni", "GET", "", "\"pause\": true"));
-    promote(DRILL);
+    await("it is promoted", () -> promote(DRILL));
     patronis[DRILL].destroy();
     patronis[DRILL].waitFor();
     start(DRILL);
@@ -166,11 +167,17 @@ final class PatroniIT {
         PosixFilePermissions.fromString("rwxr-xr-x"));
   }
 
-  private void promote(int member) throws SQLException {
+  /** Says whether it is a primary now. A restart that Patroni had begun may end a try. */
+  private boolean promote(int member) {
     String url = "jdbc:postgresql://" + database(member) + "/postgres?user=postgres";
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
-      statement.execute("select pg_promote()");
+      ResultSet row =
+          statement.executeQuery(
+              "select case when pg_is_in_recovery() then pg_promote() else true end");
+      return row.next() && row.getBoolean(1);
+    } catch (SQLException restarting) {
+      return false;
     }
   }
 

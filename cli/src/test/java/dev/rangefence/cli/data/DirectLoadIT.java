@@ -84,7 +84,7 @@ class DirectLoadIT {
       cluster.upClosed();
       importShare(cluster, 1);
 
-      assertThatThrownBy(paused.put(LATE)::join).hasMessageContaining("since this load began");
+      assertThatThrownBy(paused.put(LATE)::join).hasMessageContaining("another cluster");
       importShare(cluster, 2);
       assertHasFiles(cluster, 2);
     }

@@ -34,6 +34,9 @@ final class SimDatabase {
   /** Whether the former primary answers a recovery. */
   boolean formerAnswers;
 
+  /** Whether a new login would lead to another server than the open connections do. */
+  boolean nameHasMoved;
+
   /** The processes that cannot reach it. */
   final Set<String> cutOff = new HashSet<>();
 

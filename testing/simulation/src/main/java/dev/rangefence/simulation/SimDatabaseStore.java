@@ -216,6 +216,11 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   }
 
   @Override
+  public CompletableFuture<Boolean> isStillNamed(long instance) {
+    return database.nameHasMoved ? roundTrip(() -> false) : completedFuture(true);
+  }
+
+  @Override
   public void review(long instance) {
     // No standby comes or goes.
   }

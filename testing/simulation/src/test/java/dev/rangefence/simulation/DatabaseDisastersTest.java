@@ -84,6 +84,19 @@ class DatabaseDisastersTest {
   }
 
   @Test
+  void noSeedAcknowledgesAWriteAfterTheNameHasMoved() {
+    Seeds.assertAllHold(SEEDS / 3, MovedName::failureOf);
+  }
+
+  @Test
+  void withNoLoginBeforeARecordAFormerPrimaryAcknowledges() {
+    assertCaught(
+        MovedName.class,
+        Check.NO_SILENT_LOSS,
+        new Mutant(JUDGE, "mayRecord", code -> yes(code).areturn()));
+  }
+
+  @Test
   void everySeedWithTwoHostsKeepsThemToo() {
     Seeds.assertAllHold(SEEDS, TwoHosts::failureOf);
   }

@@ -19,7 +19,7 @@ public final class MeantCluster {
     return survey
         .survey(null)
         .thenCompose(found -> {
-          if (!found.used() || found.cluster() == null) {
+          if (found.cluster() == null || (!found.used() && !meant.equals(found.cluster()))) {
             return completedFuture(
                 Optional.of(
                     ("these nodes have no cluster, and so not cluster %s. Bring back its storage."
@@ -40,7 +40,7 @@ public final class MeantCluster {
                                   + " cluster. If you mean that, connect to these controllers only,"
                                   + " and give --cluster its name")
                               .formatted(meant))
-                      .filter(_ -> copy));
+                      .filter(_ -> copy && found.used()));
         });
   }
 }

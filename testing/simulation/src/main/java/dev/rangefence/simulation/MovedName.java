@@ -1,0 +1,56 @@
+package dev.rangefence.simulation;
+
+import dev.rangefence.client.Condition;
+import dev.rangefence.client.Copies;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.simulation.Violation.Check;
+import dev.rangefence.testkit.SimWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed in which the store's only name moves under load, while every open connection stays with
+ * the former primary (H11). The leading controller may die meanwhile.
+ */
+public final class MovedName {
+  private static final int WRITES = 40;
+
+  private MovedName() {}
+
+  /** Says what {@code seed} breaks, or null. It takes only JDK types, for other class loaders. */
+  public static @Nullable String failureOf(long seed) {
+    return DatabaseDisasters.failureIn(seed, MovedName::play);
+  }
+
+  private static void play(SimWorld world, DatabaseCluster cluster) {
+    DatabaseDisasters load = new DatabaseDisasters(world, cluster);
+    RangefenceClient client = cluster.newClient("revoker", Copies.NONE);
+    load.awaitService();
+    load.run(world.random().nextInt(500));
+
+    cluster.database.nameHasMoved = true;
+    List<CompletableFuture<WriteOutcome>> late = new ArrayList<>();
+    int deathAt = world.random().nextInt(WRITES);
+    for (int i = 0; i < WRITES; i++) {
+      late.add(client.write(Key.of("late-" + i), Bytes.utf8("revoked"), Condition.always()));
+      if (i == deathAt) {
+        cluster.kill(load.pick(cluster.controllers));
+      }
+      load.run(world.random().nextInt(1 << world.random().nextInt(1, 10)));
+    }
+    load.run(10_000);
+    if (late.stream().anyMatch(write -> write.getNow(null) instanceof WriteOutcome.Committed)) {
+      throw new Violation(Check.NO_SILENT_LOSS, "a former primary's commit was acknowledged");
+    }
+
+    cluster.database.nameHasMoved = false;
+    load.onReplaced(cluster.database.failOver(1));
+    load.heal();
+    load.awaitService();
+  }
+}
