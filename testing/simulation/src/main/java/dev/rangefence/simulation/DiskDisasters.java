@@ -65,7 +65,7 @@ public final class DiskDisasters {
     this.cluster = new SimCluster(world, disk, new Tally());
     SimProcess operator = world.process("operator", Role.CLIENT);
     this.admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
-    List<RangefenceClient> clients = List.of(newClient("client-1"), newClient("client-2"));
+    List<RangefenceClient> clients = newClients(cluster.caches);
     for (int i = 0; i < 6; i++) {
       counters.add(new Counter(Key.of("key-" + i), clients.get(i % 2), clients.get((i + 1) % 2)));
     }
@@ -73,7 +73,11 @@ public final class DiskDisasters {
 
   /** A client that starts anew joins whichever cluster answers. */
   private void restartClients() {
-    List<RangefenceClient> clients = List.of(newClient("client-1"), newClient("client-2"));
+    restartClients(cluster.caches);
+  }
+
+  private void restartClients(List<String> seeds) {
+    List<RangefenceClient> clients = newClients(seeds);
     for (int i = 0; i < counters.size(); i++) {
       counters.get(i).use(clients.get(i % 2), clients.get((i + 1) % 2));
     }
@@ -167,11 +171,18 @@ public final class DiskDisasters {
     run(random.nextInt(12_000));
     world.wires().heal();
     if (kind == Kind.RECREATED) {
-      restart(cluster.caches);
+      restartAllBut(former);
       run(random.nextInt(8000));
-      restartClients();
+      restart(List.of(former));
     }
     awaitService();
+  }
+
+  /** Nothing follows a new cluster, so its operator restarts the cache servers and the clients. */
+  private void restartAllBut(String survivor) {
+    List<String> others = cluster.caches.stream().filter(name -> !name.equals(survivor)).toList();
+    restart(others);
+    restartClients(others);
   }
 
   private void restart(List<String> nodes) {
@@ -248,7 +259,7 @@ public final class DiskDisasters {
     world.wires().hold("controller-*", former);
     cluster.controllers.forEach(cluster::kill);
     startOnNewDisks();
-    restart(cluster.caches.stream().filter(name -> !name.equals(former)).toList());
+    restartAllBut(former);
     if (shorterTerm) {
       cluster.useShortestLeaseTerm();
     }
@@ -256,7 +267,6 @@ public final class DiskDisasters {
     run(12_000);
     world.wires().heal();
     restart(List.of(former));
-    restartClients();
     awaitService();
   }
 
@@ -366,9 +376,13 @@ public final class DiskDisasters {
     }
   }
 
-  private RangefenceClient newClient(String name) {
+  private List<RangefenceClient> newClients(List<String> seeds) {
+    return List.of(newClient("client-1", seeds), newClient("client-2", seeds));
+  }
+
+  private RangefenceClient newClient(String name, List<String> seeds) {
     SimProcess process = world.process(name, Role.CLIENT);
-    return RangefenceClient.builder(cluster.caches.stream().map(SimWorld::addressOf).toList())
+    return RangefenceClient.builder(seeds.stream().map(SimWorld::addressOf).toList())
         .loop(process.loop())
         .network(process)
         .readTimeout(Duration.ofSeconds(1))
