@@ -36,6 +36,7 @@ public final class SimProcess implements Network, Server {
   private ClusterVersion version = ClusterVersion.CURRENT;
   private Peer identity;
   private int accepted;
+  private int dials;
   private boolean crashed;
   private boolean paused;
   private long suspendedAtNanos = -1;
@@ -153,7 +154,13 @@ public final class SimProcess implements Network, Server {
       Address address, Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
     SimLink<M> link = new SimLink<>(world, this, address.host(), protocol, loop);
     link.dial(address, receiver);
+    dials++;
     return link;
+  }
+
+  /** How many links it has tried to open. */
+  public int dials() {
+    return dials;
   }
 
   @Override

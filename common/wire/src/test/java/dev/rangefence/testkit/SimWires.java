@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The network between processes, and its faults. It fails as TCP does: a direction can be slow or
@@ -58,9 +60,15 @@ public final class SimWires {
   private final List<Delay> delays = new ArrayList<>();
   private final List<Trap> traps = new ArrayList<>();
   private final Set<SimWire> stalled = new LinkedHashSet<>();
+  private UnaryOperator<Object> unwrap = UnaryOperator.identity();
 
   SimWires(SimWorld world) {
     this.world = world;
+  }
+
+  /** Has traps and cues see what a message of this type carries, in its place. */
+  public <E> void lookInside(Class<E> envelope, Function<E, Object> content) {
+    unwrap = sent -> envelope.isInstance(sent) ? content.apply(envelope.cast(sent)) : sent;
   }
 
   /** Keeps back all that goes this way, even past its sender's death, until it is released. */
@@ -183,7 +191,8 @@ public final class SimWires {
   }
 
   /** Says whether {@code message} springs a trap, which is then gone. */
-  boolean springs(String from, String to, Object message) {
+  boolean springs(String from, String to, Object sent) {
+    Object message = unwrap.apply(sent);
     for (Cue cue : List.copyOf(cues)) {
       if (cue.trigger().test(message)) {
         cues.remove(cue);

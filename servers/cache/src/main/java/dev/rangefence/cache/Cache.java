@@ -21,6 +21,9 @@ import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.owner.DataPath;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.cache.peers.ChannelMessage;
+import dev.rangefence.cache.peers.PeerLinks;
+import dev.rangefence.cache.peers.SharedLink;
 import dev.rangefence.cache.session.ClientSession;
 import dev.rangefence.cache.session.MapWatchers;
 import dev.rangefence.cache.session.StandIn;
@@ -32,7 +35,9 @@ import dev.rangefence.control.lease.Deed;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheMessage;
@@ -49,6 +54,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +70,7 @@ public final class Cache {
   private final Shared shared;
   private final Shards shards;
   private final Map<Loop, Repeater> repeaters = new LinkedHashMap<>();
+  private final Map<Loop, PeerLinks> peers = new LinkedHashMap<>();
   private final Donor donor;
   private final Prefetcher prefetcher;
   private final @Nullable Front front;
@@ -102,6 +109,7 @@ public final class Cache {
       repeaters.put(
           loop,
           new Repeater(loop, loops.size(), network, ownership, shared.leases(), shards::read));
+      peers.put(loop, new PeerLinks(network, loop, ownership::clusterVersion));
     }
     this.donor = new Donor(shared, shards, firstLoop);
     this.prefetcher =
@@ -147,18 +155,18 @@ public final class Cache {
     Cache cache = new Cache(settings, ownership, stores, fronted, loops, network, server, meters);
     CacheMeters.register(cache, settings, meters);
     StatsGatherer stats = new StatsGatherer(ownership::runAside, cache::stats);
-    server.serve(
-        CacheMessage.PROTOCOL,
-        loops,
+    Function<Link<CacheMessage>, Receiver<CacheMessage>> sessions =
         link ->
             new ClientSession(
                 link,
-                network,
+                requireNonNull(cache.peers.get(link.loop())),
                 cache.shared,
                 cache.shards,
                 requireNonNull(cache.repeaters.get(link.loop())),
                 cache.watchers,
-                stats));
+                stats);
+    server.serve(CacheMessage.PROTOCOL, loops, sessions);
+    server.serve(ChannelMessage.PROTOCOL, loops, link -> new SharedLink(link, sessions));
     server.serve(CacheMessage.REHEARSAL, loops, StandIn::new);
     server.serve(HandoverMessage.PROTOCOL, loops, cache.donor::accept);
     ownership.start(cache.new Changes());
@@ -245,6 +253,7 @@ public final class Cache {
     shared.ownership().close();
     prefetcher.close();
     repeaters.values().forEach(Repeater::close);
+    peers.values().forEach(PeerLinks::close);
     if (front != null) {
       front.close();
     }

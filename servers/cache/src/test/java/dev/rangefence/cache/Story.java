@@ -1,5 +1,6 @@
 package dev.rangefence.cache;
 
+import dev.rangefence.cache.peers.ChannelMessage;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -51,6 +52,7 @@ abstract class Story {
 
   @BeforeEach
   void aOwnsEverything() {
+    world.wires().lookInside(ChannelMessage.Pass.class, ChannelMessage.Pass::message);
     grant(a);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.cache.ClusterMember;
+import dev.rangefence.cache.peers.ChannelMessage;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.AdminClient;
@@ -53,6 +54,7 @@ final class DatabaseCluster implements AutoCloseable {
 
   DatabaseCluster(SimWorld world, Path disk, boolean closed) {
     this.world = world;
+    world.wires().lookInside(ChannelMessage.Pass.class, ChannelMessage.Pass::message);
     caches = SimCluster.names("cache", world.random().nextInt(2, 4));
     SimProcess operator = world.process("operator", Role.CLIENT);
     database = new SimDatabase(operator.loop());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.cache.ClusterMember;
+import dev.rangefence.cache.peers.ChannelMessage;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.controller.Controller;
 import dev.rangefence.controller.ControllerSettings;
@@ -119,6 +120,7 @@ final class SimCluster {
     this.fronted = fronted;
     RandomGenerator random = world.random();
     this.world = world;
+    world.wires().lookInside(ChannelMessage.Pass.class, ChannelMessage.Pass::message);
     this.disk = disk;
     this.tally = tally;
     storage = names("storage", random.nextInt(3, 5));

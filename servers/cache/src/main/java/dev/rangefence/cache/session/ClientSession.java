@@ -9,6 +9,7 @@ import dev.rangefence.cache.keys.flow.LoopDelay;
 import dev.rangefence.cache.keys.flow.WriteGate;
 import dev.rangefence.cache.keys.writes.Presence;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
+import dev.rangefence.cache.peers.PeerLinks;
 import dev.rangefence.cache.stats.StatsGatherer;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
@@ -18,7 +19,6 @@ import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
-import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats;
@@ -46,7 +46,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private static final long MAX_OVERDRAFT_BYTES = 4 << 20;
 
   private final Link<CacheMessage> link;
-  private final Network network;
+  private final PeerLinks peers;
   private final Shared shared;
   private final Shards shards;
   private final LoopDelay loopDelay;
@@ -73,21 +73,21 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   public ClientSession(
       Link<CacheMessage> link,
-      Network network,
+      PeerLinks peers,
       Shared shared,
       Shards shards,
       Repeater repeater,
       MapWatchers watchers,
       StatsGatherer stats) {
     this.link = link;
-    this.network = network;
+    this.peers = peers;
     this.shared = shared;
     this.shards = shards;
     this.loopDelay = shards.delayOf(link.loop());
     this.watchers = watchers;
     this.stats = stats;
     this.pauses = new ClientPauses(shared.pauses(), link.loop());
-    this.relayedPauses = new RelayedPauses(shared.ownership(), network, link.loop());
+    this.relayedPauses = new RelayedPauses(shared.ownership(), peers, link.loop());
     this.holder = new ReadLeaseHolder(shared.leases(), link, shared.counters());
     this.crowding = new Crowding(link, shared, holder, repeater);
     this.presence = new Presence(link.loop(), link::send);
@@ -195,7 +195,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private void relay(long call, Address owner) {
     if (!permission.isLoader()
         && shared.ownership().map().servers().stream().anyMatch(it -> it.address().equals(owner))) {
-      relay = new WriteRelay(link, call, owner, network, permission);
+      relay = new WriteRelay(link, call, owner, peers, permission);
     } else {
       refuse(call, Refusal.WRONG_OWNER);
     }

@@ -1,13 +1,13 @@
 package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.peers.PeerLinks;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
-import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheMessage;
@@ -25,8 +25,8 @@ import java.util.function.Predicate;
 
 /**
  * Passes one client's pauses on to the owners that it cannot reach (S5). Their writes would
- * otherwise go on spoiling its reads at the deputies. Each owner gets a link for this client alone,
- * and bounds and ends the pauses as it does any client's. On the client's link's loop.
+ * otherwise go on spoiling its reads at the deputies. Each owner gets a channel for this client
+ * alone, and bounds and ends the pauses as it does any client's. On the client's link's loop.
  */
 final class RelayedPauses {
   private static final Duration REDIAL_PAUSE = Duration.ofSeconds(1);
@@ -35,13 +35,13 @@ final class RelayedPauses {
   private static final int MAX_READERS = 4096;
 
   private final Ownership ownership;
-  private final Network network;
+  private final PeerLinks peers;
   private final Loop loop;
   private final Map<Address, OwnerLink> owners = new LinkedHashMap<>();
 
-  RelayedPauses(Ownership ownership, Network network, Loop loop) {
+  RelayedPauses(Ownership ownership, PeerLinks peers, Loop loop) {
     this.ownership = ownership;
-    this.network = network;
+    this.peers = peers;
     this.loop = loop;
   }
 
@@ -91,7 +91,7 @@ final class RelayedPauses {
 
     OwnerLink(Address address) {
       this.address = address;
-      this.link = network.connect(address, CacheMessage.PROTOCOL, loop, this);
+      this.link = peers.connect(address, this);
     }
 
     void pause(long reader, Request pause) {

@@ -1,17 +1,17 @@
 package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.cache.peers.PeerLinks;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
-import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Transaction;
 
 /**
- * Joins a client's link to one of its own with an owner that the client cannot reach (C11). On the
+ * Joins a client's link to a channel to an owner that the client cannot reach (C11). On the
  * client's link's loop.
  *
  * <p>It is only a longer wire. It passes each write on once and unchanged, with the client's map
@@ -25,10 +25,10 @@ final class WriteRelay implements Receiver<CacheMessage> {
   private final Permission permission;
 
   WriteRelay(
-      Link<CacheMessage> client, long call, Address to, Network network, Permission permission) {
+      Link<CacheMessage> client, long call, Address to, PeerLinks peers, Permission permission) {
     this.client = client;
     this.permission = permission;
-    this.owner = network.connect(to, CacheMessage.PROTOCOL, client.loop(), this);
+    this.owner = peers.connect(to, this);
     owner.send(call, new Request.Ping());
     client.pauseReads(true);
   }
