@@ -130,8 +130,24 @@ final class FakeCluster {
   }
 
   void moveAllTo(String name) {
-    long id = servers.stream().filter(s -> s.name().equals(name)).findAny().orElseThrow().id();
-    List<MapUpdate.Span> all = List.of(new MapUpdate.Span(Interval.ALL, id));
+    show(List.of(new MapUpdate.Span(Interval.ALL, idOf(name))));
+  }
+
+  /** Gives the key's position to {@code name}, and all else to a. */
+  void moveOnly(Key key, String name) {
+    long at = key.position();
+    show(
+        List.of(
+            new MapUpdate.Span(new Interval(Long.MIN_VALUE, at - 1), idOf("a")),
+            new MapUpdate.Span(Interval.at(at), idOf(name)),
+            new MapUpdate.Span(new Interval(at + 1, Long.MAX_VALUE), idOf("a"))));
+  }
+
+  private long idOf(String name) {
+    return servers.stream().filter(s -> s.name().equals(name)).findAny().orElseThrow().id();
+  }
+
+  private void show(List<MapUpdate.Span> all) {
     map = map.apply(new MapUpdate(0, map.epoch() + 1, servers, all, List.of()));
     sessions.forEach(session -> session.link.loop().execute(session::offerMap));
   }

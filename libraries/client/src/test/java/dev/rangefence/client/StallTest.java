@@ -96,6 +96,45 @@ class StallTest {
     assertThat(read).isCompleted();
   }
 
+  @Test
+  void aPausedOwnersReadsResumeIn250MsBesideAValueJustShortOfLarge() {
+    assertReadsResumeBeside(Request.Read.LARGE_BYTES - 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a query's large value gives every server of that query 2 s to answer",
+      withExceptions = AssertionError.class)
+  void aPausedOwnersReadsResumeIn250MsBesideALargeValueElsewhere() {
+    assertReadsResumeBeside(Request.Read.LARGE_BYTES);
+  }
+
+  private void assertReadsResumeBeside(int bytesOnAnotherServer) {
+    Key elsewhere = Key.of("elsewhere");
+    cluster.set(elsewhere, "x".repeat(bytesOnAnotherServer));
+    cluster.moveOnly(elsewhere, "b");
+    cluster.world.await(client.getAllAsync(List.of(elsewhere, Key.of("k"))));
+    cluster.loopDelayNanos = ofMillis(300).toNanos(); // The owner's window stays small after this.
+    cluster.world.await(client.getAsync(Key.of("k")));
+    cluster.loopDelayNanos = 0;
+    for (int i = 0; i < 100; i++) {
+      cluster.world.await(client.getAsync(Key.of("k")));
+    }
+    cluster.process("a").pause();
+
+    for (int i = 0; i < 15_000; i++) {
+      if (i % 100 == 0) {
+        client.getAllAsync(List.of(elsewhere, Key.of("beside" + i)));
+      }
+      reads.add(client.getAsync(Key.of("k" + i)));
+      cluster.world.runFor(Duration.ofNanos(100_000));
+    }
+
+    assertThat(
+            reads.subList(0, reads.size() - 2500).stream().filter(read -> !read.isDone()).count())
+        .isZero();
+  }
+
   /** Each server is so {@code late} with its answers. Leaves all keys with the first. */
   private void readFromEach(Duration late) {
     for (int i = SERVERS.size() - 1; i >= 0; i--) {

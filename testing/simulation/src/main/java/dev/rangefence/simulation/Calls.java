@@ -97,7 +97,16 @@ final class Calls {
 
   /** Of the same. A call that failed counts as endlessly slow. */
   double p99Millis(Span span) {
-    double[] millis = begunIn(span).stream().mapToDouble(Ended::millis).sorted().toArray();
+    return p99Millis(begunIn(span));
+  }
+
+  /** The same, of only those that succeeded. */
+  double p99MillisOfDone(Span span) {
+    return p99Millis(begunIn(span).stream().filter(Ended::isDone).toList());
+  }
+
+  private static double p99Millis(List<Ended> calls) {
+    double[] millis = calls.stream().mapToDouble(Ended::millis).sorted().toArray();
     return millis[millis.length * 99 / 100];
   }
 

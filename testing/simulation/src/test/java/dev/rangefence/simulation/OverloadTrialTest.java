@@ -29,6 +29,24 @@ class OverloadTrialTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "clients queue for most of the timeout, drop the whole queue, and start again",
+      withExceptions = AssertionError.class)
+  void queriesThatSucceedInALastingOverloadAreQuick() {
+    Simulate.silenceLogs();
+    try (var cluster = new LoadedCluster(new LoadedCluster.Shape(3, 1, 500, false), 1)) {
+      Calls hits = OverloadTrial.hits(cluster);
+      double capacity = hits.capacity(480);
+      long startNanos = cluster.world.nowNanos();
+
+      hits.offer(1.33 * capacity, 45);
+      cluster.world.runFor(Duration.ofSeconds(51));
+
+      assertThat(hits.p99MillisOfDone(new Calls.Span(startNanos, 10, 45))).isLessThan(400);
+    }
+  }
+
   /** The same client loses nothing if its keys are hits. */
   @Test
   @ExpectedToFail(
