@@ -279,6 +279,11 @@ public final class Cache {
     }
 
     @Override
+    public long takeLagNanos() {
+      return shards.takeLagNanos();
+    }
+
+    @Override
     public void prefetch(Interval interval, CacheServer from, Runnable done) {
       if (handsOver()) {
         prefetcher.prefetch(interval, from.address()).thenRun(done);

@@ -27,6 +27,7 @@ final class ExpiredServers {
   }
 
   void onApplied(Effects effects, ControllerState state) {
+    state.notes().countDepartures(effects);
     Map<String, Expiry> byName = state.notes().expired();
     effects.joined.forEach(server -> byName.remove(server.name()));
     if (!effects.expired.isEmpty()) {

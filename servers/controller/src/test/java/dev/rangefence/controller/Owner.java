@@ -9,6 +9,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.Store;
 import dev.rangefence.testkit.SimProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,9 @@ final class Owner implements DataPath {
   boolean finishesRecalls = true;
   boolean fronts;
   long shed;
+  Duration lag = Duration.ZERO;
   boolean asked = true;
+  CompletableFuture<Void> recallsEnd = CompletableFuture.completedFuture(null);
   CompletableFuture<Void> writesSettle = CompletableFuture.completedFuture(null);
 
   Owner(
@@ -78,6 +81,11 @@ final class Owner implements DataPath {
   }
 
   @Override
+  public long takeLagNanos() {
+    return lag.toNanos();
+  }
+
+  @Override
   public void prefetch(Interval interval, CacheServer from, Runnable done) {
     events.add("prefetch from " + from.name());
     if (finishesPrefetches) {
@@ -89,7 +97,7 @@ final class Owner implements DataPath {
   public void recall(Interval interval, Runnable done) {
     events.add("recall");
     if (finishesRecalls) {
-      done.run();
+      recallsEnd.thenRun(done);
     }
   }
 

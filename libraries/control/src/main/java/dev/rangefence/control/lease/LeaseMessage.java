@@ -181,7 +181,11 @@ public sealed interface LeaseMessage {
   record Assigned(long number, List<Interval> revoked, List<Grant> grants)
       implements LeaseMessage {}
 
-  /** Asks for {@link Prefetched} within {@code patience}, whether or not the copy is whole. */
+  /**
+   * Asks for {@link Prefetched} within {@code patience}, whether or not the copy is whole.
+   *
+   * @param from the server to copy from, or the receiver itself if it is to copy nothing
+   */
   @Tag(35)
   record Prefetch(Interval interval, CacheServer from, Duration patience) implements LeaseMessage {}
 

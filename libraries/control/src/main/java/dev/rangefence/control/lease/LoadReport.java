@@ -1,6 +1,7 @@
 package dev.rangefence.control.lease;
 
 import dev.rangefence.core.codec.AtMost;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -28,6 +29,22 @@ public record LoadReport(
   public record Complaint(long server, float load) {
     /** Names no server: the load is what the reporter has itself refused for overload. */
     public static final long OF_OVERLOAD = -1;
+
+    /** Names no server: the load is the reporter's {@linkplain #lag lag}, in seconds. */
+    public static final long OF_LAG = -2;
+  }
+
+  /**
+   * About how long messages have waited for the server's slowest loop. Zero if it has kept up, or
+   * is of a release before 0.6.
+   */
+  public Duration lag() {
+    for (Complaint complaint : complaints) {
+      if (complaint.server() == Complaint.OF_LAG) {
+        return Duration.ofNanos((long) (complaint.load() * 1e9));
+      }
+    }
+    return Duration.ZERO;
   }
 
   /** Whether the server has refused anything for overload. */

@@ -212,6 +212,12 @@ public final class Shards {
     return shards.stream().mapToLong(shard -> shard.delay().overloads()).sum();
   }
 
+  /** The lag of the slowest loop since the last call. */
+  public long takeLagNanos() {
+    long nowNanos = shared.clock().nanos();
+    return shards.stream().mapToLong(it -> it.delay().lag().takeNanos(nowNanos)).max().orElse(0);
+  }
+
   /** Whether some storage group may be overloaded. */
   public boolean mayBeOverloaded() {
     return windows.mayBeOverloaded(shared.clock().nanos()) && waitingReaders.get() > 0;

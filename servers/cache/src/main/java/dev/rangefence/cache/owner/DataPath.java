@@ -66,6 +66,11 @@ public interface DataPath {
     return 0;
   }
 
+  /** About how long messages have waited for the slowest loop, since the last call (L14). */
+  default long takeLagNanos() {
+    return 0;
+  }
+
   /**
    * The cluster has reserved the keys of fronted tables (F10). Run {@code done} once no copy that
    * came from storage can be served for one. It may come again.

@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ final class LoadMeter {
       LongFunction<@Nullable Interval> rangeAt,
       RangeMap map,
       @Nullable CacheServer slow,
-      LongSupplier shedCount) {
+      DataPath dataPath) {
     long elapsedNanos = clock.nanos() - periodStartNanos;
     if (elapsedNanos < PERIOD_NANOS) {
       return null;
@@ -69,12 +68,16 @@ final class LoadMeter {
     List<Complaint> reported =
         new ArrayList<>(
             slow == null
-                ? largest(heard, Complaint::load, LoadReport.MAX_HOT - 1)
+                ? largest(heard, Complaint::load, LoadReport.MAX_HOT - 2)
                 : List.of(new Complaint(slow.id(), total + 1)));
-    long shed = shedCount.getAsLong() - shedBefore;
+    long shed = dataPath.shedCount() - shedBefore;
     shedBefore += shed;
     if (shed > 0) {
       reported.add(new Complaint(Complaint.OF_OVERLOAD, shed / seconds));
+    }
+    long lagNanos = dataPath.takeLagNanos();
+    if (lagNanos > 0) {
+      reported.add(new Complaint(Complaint.OF_LAG, lagNanos / 1e9f));
     }
     return new LoadReport(
         total,

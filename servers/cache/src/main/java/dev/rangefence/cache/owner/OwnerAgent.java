@@ -375,11 +375,7 @@ public final class OwnerAgent implements Ownership {
           warmth != null && warmth.isWarming(),
           leaving,
           storageWatch.nextTrouble(),
-          load.poll(
-              holdings::rangeAt,
-              map,
-              links.areSlow() ? keeper.self() : null,
-              dataPath()::shedCount));
+          load.poll(holdings::rangeAt, map, links.areSlow() ? keeper.self() : null, dataPath()));
     }
 
     @Override
@@ -477,6 +473,10 @@ public final class OwnerAgent implements Ownership {
       ready.runAfterBoth(
           storageWatch.reach(request.interval()),
           () -> keeper.send(new Prefetched(request.interval())));
+      if (request.from().equals(keeper.self())) {
+        ready.complete(true);
+        return;
+      }
       dataPath()
           .prefetch(request.interval(), request.from(), () -> loop.run(() -> ready.complete(true)));
     }

@@ -172,8 +172,12 @@ final class AdminRequests {
     if (server.leaving) {
       return "is stopping";
     }
-    return leader.leases.isDrained(server)
-        ? "is drained; restart it or undo its drain first"
+    if (leader.leases.isDrained(server)) {
+      return "is drained; restart it or undo its drain first";
+    }
+    return server.paced && !server.unfit
+        ? "is unfit: it has lately been behind with its requests. It takes more ranges by itself"
+            + " while it keeps up"
         : "is unfit: storage or its clients have lately been out of its reach. It takes ranges"
             + " again by itself once that has passed";
   }

@@ -64,6 +64,7 @@ final class Fitness {
   static final class Evidence {
     boolean dialling;
     boolean portClosed;
+    boolean inherited;
     int complaintChecks;
     int quietChecks;
     int clientBans;
@@ -87,10 +88,15 @@ final class Fitness {
     leases.all().stream().filter(it -> state.notes().isBarred(it.id())).forEach(this::inheritBar);
   }
 
-  /** One that has ranges may be on trial, which goes on. The first complaint ends that anyway. */
+  /**
+   * One that has ranges is on trial, and the log does not say why. So that goes on in the small
+   * steps of {@link Pace}, and the first complaint ends it.
+   */
   private void inheritBar(ServerRecord server) {
     int owned = ranges.ownedBy(server.id()).size();
     server.allowance = Math.max(owned, firstAllowance());
+    server.paced = owned > 0;
+    server.evidence.inherited = true;
     if (owned == 0) {
       server.evidence.clientBans = 1;
       ban(server, server.evidence, FIRST_CLIENT_BAN, "an earlier leader barred it");
@@ -100,14 +106,18 @@ final class Fitness {
   /** Forgets the case against a server, on an operator's word. */
   void pardon(ServerRecord server) {
     server.evidence = new Evidence();
+    server.pace = new Pace.History();
     server.unfit = false;
     server.storageTroubles.all().forEach(trouble -> trouble.proven = false);
     allow(server, Integer.MAX_VALUE);
   }
 
-  private void allow(ServerRecord server, int allowance) {
+  /** Starts a trial, goes on with it, or with the largest allowance ends it. */
+  void allow(ServerRecord server, int allowance) {
     boolean wasOnTrial = server.isOnTrial();
     server.allowance = allowance;
+    server.paced &= server.isOnTrial();
+    server.evidence.inherited &= server.isOnTrial();
     if (server.isOnTrial() != wasOnTrial) {
       leaderTerm.commit(Command.Drain.bar(server.id(), server.isOnTrial()));
     }
@@ -207,7 +217,9 @@ final class Fitness {
 
   private void checkClients(ServerRecord server, Evidence against, boolean shunned) {
     against.complaintChecks = shunned && !server.unfit ? against.complaintChecks + 1 : 0;
-    if (against.complaintChecks >= (server.isOnTrial() ? 1 : COMPLAINTS_TO_CONVICT)) {
+    boolean wasBarred = server.isOnTrial() && (!server.paced || against.inherited);
+    if (against.complaintChecks >= (wasBarred ? 1 : COMPLAINTS_TO_CONVICT)) {
+      server.paced = false;
       allow(server, firstAllowance());
       long factor = 1L << Math.min(against.clientBans++, MAX_BAN_DOUBLINGS);
       ban(
@@ -220,7 +232,8 @@ final class Fitness {
 
   private void checkTrial(ServerRecord server, Evidence against, boolean anyComplaint) {
     boolean carries = !server.unfit && !anyComplaint && leases.hasItsAllowance(server);
-    against.quietChecks = carries ? against.quietChecks + 1 : 0;
+    against.quietChecks =
+        carries && !server.paced && !Pace.lags(server) ? against.quietChecks + 1 : 0;
     if (against.quietChecks >= COMPLAINTS_TO_CONVICT) {
       against.quietChecks = 0;
       int doubled = 2 * server.allowance;
@@ -228,11 +241,11 @@ final class Fitness {
     }
   }
 
-  private int firstAllowance() {
+  int firstAllowance() {
     return Math.max(1, evenShare() / FIRST_TRIAL_DIVISOR);
   }
 
-  private int evenShare() {
+  int evenShare() {
     return ranges.size() / leases.all().size();
   }
 

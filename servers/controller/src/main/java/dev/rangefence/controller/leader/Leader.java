@@ -53,6 +53,8 @@ public final class Leader {
   final FrontedPrefix frontedPrefix;
   final Mover mover;
   final Fitness fitness;
+  final Pace pace;
+  final Absentees absentees;
   final Loads loads;
   final PinnedRanges pinned;
   final Spreader spreader;
@@ -114,6 +116,8 @@ public final class Leader {
     this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
     this.frontedPrefix = new FrontedPrefix(leaderTerm, state, leases);
     this.fitness = new Fitness(leaderTerm, state, leases, store, new PortChecks(network, loop));
+    this.pace = new Pace(state.ranges(), leases, fitness);
+    this.absentees = new Absentees(leaderTerm, state, leases);
     this.loads = new Loads(state);
     this.pinned = new PinnedRanges(leaderTerm);
     this.spreader = new Spreader(this);
@@ -311,6 +315,10 @@ public final class Leader {
     }
     if (renew.load() != null) {
       loads.onReport(server, renew.load());
+      server.signsOfWork += Pace.lags(server) ? 1 : 0;
+      if (mayGrant()) {
+        pace.onReport(server);
+      }
     }
     if (renew.leaving() && !server.leaving) {
       server.leaving = true;

@@ -80,6 +80,11 @@ final class Leases {
     return namesakes == null ? null : namesakes.getLast();
   }
 
+  /** Leases are numbered as they begin. Zero if there is none. */
+  long newestId() {
+    return servers.isEmpty() ? 0 : servers.lastKey();
+  }
+
   boolean anyJoinedWithin(Duration period) {
     return !clock.passed(period, lastJoinNanos);
   }

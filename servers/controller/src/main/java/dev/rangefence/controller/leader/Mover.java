@@ -13,6 +13,8 @@ import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.link.ClusterVersion;
+import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,8 +45,14 @@ final class Mover {
   /** How long a move waits to hear that its target serves. The range has moved either way. */
   private static final Duration START_PATIENCE = Duration.ofSeconds(1);
 
-  /** Five seconds, in which a recall fits many times. */
-  private static final int MAX_CHECKS_UNRELEASED = 50;
+  /**
+   * Five seconds, in which a recall fits many times. An owner is stuck if it shows no sign of work
+   * for so long. One that is only slow keeps its lease, since its other ranges still serve.
+   */
+  private static final int MAX_CHECKS_STUCK = 50;
+
+  /** Twenty seconds. The range takes no writes meanwhile, and must be back within thirty. */
+  private static final int MAX_CHECKS_UNRELEASED = 200;
 
   private enum Stage {
     PREFETCHING,
@@ -67,6 +75,8 @@ final class Mover {
     private Stage stage = Stage.RELEASING;
     private Token token;
     private int checksUnreleased;
+    private int checksStuck;
+    private long ownersSignsOfWork;
     private boolean installedByTarget;
     private @Nullable ReleaseWindow sinceAsked;
 
@@ -152,7 +162,7 @@ final class Mover {
       grant(move, range.deed());
     } else if (target != null && leases.isPresent(owner)) {
       move.stage = Stage.PREFETCHING;
-      target.send(new Prefetch(range.interval(), owner.server, patience));
+      target.send(new Prefetch(range.interval(), sourceOf(owner, target), patience));
       if (cannotWait(owner, target)) {
         askRelease(move);
       }
@@ -160,6 +170,16 @@ final class Mover {
       askRelease(move);
     }
     return move;
+  }
+
+  /** Copies, and the handshakes for them, would put an owner that is behind further behind. */
+  private static CacheServer sourceOf(ServerRecord owner, ServerRecord target) {
+    boolean spared =
+        owner.paced
+            && Pace.lags(owner)
+            && target.link != null
+            && target.link.peerVersion().isAtLeast(ClusterVersion.V0_6);
+    return spared ? target.server : owner.server;
   }
 
   /** A target answers a prefetch only once it has reached storage, but a drain must end anyway. */
@@ -185,6 +205,10 @@ final class Mover {
   void onReleased(Deed deed, boolean prompted) {
     Move move = under(deed);
     if (move != null) {
+      ServerRecord owner = leases.get(move.from);
+      if (owner != null) {
+        owner.signsOfWork++;
+      }
       move.window = prompted && move.sinceAsked != null ? move.sinceAsked : ReleaseWindow.CLOSED;
       grant(move, deed);
     } else {
@@ -283,9 +307,17 @@ final class Mover {
     ServerRecord owner = leases.get(move.from);
     if (move.stage == Stage.RELEASING && owner != null && leases.isPresent(owner)) {
       askRelease(move); // Its session may be a new one.
-      if (++move.checksUnreleased > MAX_CHECKS_UNRELEASED) {
-        leases.doom(owner, "is no longer renewed, since it does not release " + move.interval);
-      }
+      checkRelease(move, owner);
+    }
+  }
+
+  /** An unfit owner's ranges are all out of service, so nothing is gained by waiting for it. */
+  private void checkRelease(Move move, ServerRecord owner) {
+    boolean works = !owner.unfit && owner.signsOfWork != move.ownersSignsOfWork;
+    move.ownersSignsOfWork = owner.signsOfWork;
+    move.checksStuck = works ? 1 : move.checksStuck + 1;
+    if (++move.checksUnreleased > MAX_CHECKS_UNRELEASED || move.checksStuck > MAX_CHECKS_STUCK) {
+      leases.doom(owner, "is no longer renewed, since it does not release " + move.interval);
     }
   }
 

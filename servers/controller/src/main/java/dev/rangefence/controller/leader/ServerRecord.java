@@ -67,13 +67,23 @@ final class ServerRecord {
   /** It renews, but is kept from owning ranges (L8). */
   boolean unfit;
 
-  /** How many ranges it may own while it is on trial, after its clients could not reach it. */
+  /** How many ranges it may own while it is on trial, after it was barred or fell behind. */
   int allowance = Integer.MAX_VALUE;
+
+  /** It is on trial because it fell behind, so {@link Pace} sets its allowance. */
+  boolean paced;
+
+  /** Counts its releases, and its reports of lag. Either shows that it is not stuck. */
+  long signsOfWork;
+
+  /** A move from it has used up its patience since the shares were last even. */
+  boolean slowToCopy;
 
   /** How many moves are on their way to it. */
   int arriving;
 
   Fitness.Evidence evidence = new Fitness.Evidence();
+  Pace.History pace = new Pace.History();
 
   ServerRecord(CacheServer server, long termNanos, long nowNanos) {
     this.server = server;

@@ -121,8 +121,13 @@ final class Sharder {
         servers.stream().mapToDouble(t -> t.steadyLoad).sorted().toArray()[servers.size() / 2];
     return servers.stream()
         .filter(server -> Math.max(server.load, server.steadyLoad) < UNDERUSED * median)
-        .filter(leader.leases::takesMoves)
+        .filter(this::hasRoom)
         .count();
+  }
+
+  /** A server that is behind answers little, and so only looks idle. */
+  private boolean hasRoom(ServerRecord server) {
+    return leader.leases.takesMoves(server) && !server.paced && !Pace.lags(server);
   }
 
   /** Beside a key that is too hot for any server, moving the last quiet ranges would not help. */
@@ -160,7 +165,7 @@ final class Sharder {
     for (Range range : busiestFirst) {
       ServerRecord idlest =
           servers.stream()
-              .filter(leader.leases::takesMoves)
+              .filter(this::hasRoom)
               .min(Comparator.comparingDouble(t -> t.load + t.steadyLoad))
               .orElse(server);
       float load = leader.loads.of(range);

@@ -22,8 +22,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives every range an owner, empties servers that are drained or unfit, and, while the sharder is
- * on, keeps the servers' shares of the positions even, since memory follows those.
+ * Gives every range an owner, empties servers that are drained or unfit, lightens those that are
+ * behind, and, while the sharder is on, keeps the servers' shares of the positions even, since
+ * memory follows those.
  */
 final class Spreader {
   private static final Duration TICK = Duration.ofMillis(100);
@@ -40,6 +41,9 @@ final class Spreader {
 
   /** How far above an even share a dead server's heir may get. It may have little to spare. */
   private static final double HEIRS_EXCESS = 0.05;
+
+  /** So many times its share may swamp a server. */
+  private static final double TOO_MUCH = 1.5;
 
   /** A plan holds up moves for 3 µs a server, so a large cluster at rest is surveyed less often. */
   private static final int SERVERS_SURVEYED_PER_TICK = 50;
@@ -145,10 +149,13 @@ final class Spreader {
     }
 
     void carryOut() {
+      boolean anyVacant = !ranges.ownedBy(NOBODY).isEmpty();
+      leader.absentees.survey(anyVacant);
       List<ServerRecord> up = new ArrayList<>(leader.leases.inState(State.UP));
+      List<ServerRecord> warming = leader.leases.inState(State.WARMING);
       if (up.stream().noneMatch(leader.leases::takesMoves)
-          || ranges.ownedBy(NOBODY).size() > ranges.size() / 2) {
-        up.addAll(leader.leases.inState(State.WARMING)); // A cold server is better than none.
+          || (anyVacant && (leader.absentees.wereMany() || 2 * warming.size() > up.size()))) {
+        up.addAll(warming); // A cold server is better than none, or than a swamped one.
       }
       List<ServerRecord> sound =
           up.stream().filter(server -> server.storageTroubles.areExcused()).toList();
@@ -163,6 +170,8 @@ final class Spreader {
         ServerRecord server = outlook.server;
         if (leader.leases.isDrained(server) || (server.unfit && !sound.isEmpty())) {
           evacuate(outlook);
+        } else if (server.paced && !proven.isEmpty() && leader.leases.isPresent(server)) {
+          lighten(outlook);
         }
       }
       // Evening out can wait until a failure, or an overload of this controller, is over.
@@ -189,16 +198,18 @@ final class Spreader {
           vacant.size() == ranges.size()
               && takers.size() < leader.settings.initialServers()
               && leader.leases.anyJoinedWithin(ASSEMBLY);
-      if (takers.isEmpty() || assembling) {
+      if (vacant.isEmpty() || takers.isEmpty() || assembling) {
         return;
       }
+      boolean awaiting = leader.absentees.areAwaited(takers.size());
+      double maxShare = (awaiting ? 1 + UNEVEN : TOO_MUCH) * leader.absentees.usualShare();
       // A range with no owner needs none of the steps of a move, only its grant.
       List<Handover> grants = new ArrayList<>();
       for (Range range : vacant) {
-        if (grants.size() == GRANTS_PER_PLAN) {
+        if (grants.size() == GRANTS_PER_PLAN || (awaiting && takers.first().share >= maxShare)) {
           break;
         } else if (leader.mover.isIdle(range) && !leader.state.doubts().touch(range.interval())) {
-          long heir = heirOf(range).server.id();
+          long heir = heirOf(range, maxShare).server.id();
           grants.add(new Handover(range.deed(), heir));
           adjust(heir, range.interval().share());
         }
@@ -209,15 +220,14 @@ final class Spreader {
     }
 
     /** A dead owner's deputy has been reading the range since (C2), and so has its hot entries. */
-    private Outlook heirOf(Range range) {
+    private Outlook heirOf(Range range, double maxShare) {
       Outlook least = takers.first();
       CacheServer deputy =
           range.shownOwner() == NOBODY ? null : leader.state.maps().map().deputyAt(range.first());
       Outlook heir = deputy == null ? null : outlooks.get(deputy.id());
       double excess = leader.state.holder(range.shownOwner()) == null ? HEIRS_EXCESS : UNEVEN;
-      return heir != null
-              && takers.contains(heir)
-              && heir.share + range.interval().share() <= (1 + excess) / takers.size()
+      double limit = Math.min((1 + excess) / takers.size(), maxShare);
+      return heir != null && takers.contains(heir) && heir.share + range.interval().share() <= limit
           ? heir
           : least;
     }
@@ -248,6 +258,30 @@ final class Spreader {
       }
     }
 
+    /**
+     * Moves what a server that is behind has above its allowance, without waiting for copies from
+     * it. A range with more than a server's mean load stays: it would only put the next one behind.
+     */
+    private void lighten(Outlook source) {
+      Collection<Range> owned = ranges.ownedBy(source.server.id());
+      if (owned.size() <= source.server.allowance) {
+        return;
+      }
+      List<Range> staying = owned.stream().filter(leader.mover::isIdle).toList();
+      double meanLoad =
+          outlooks.values().stream().mapToDouble(o -> o.server.load).average().orElse(0);
+      int surplus = staying.size() - source.server.allowance;
+      staying.stream()
+          .filter(range -> range.isFenced() && !leader.state.doubts().touch(range.interval()))
+          .filter(range -> leader.loads.of(range) <= meanLoad)
+          .limit(Math.max(0, Math.min(surplus, MAX_MOVES_PER_UNFIT_SERVER - source.moves)))
+          .forEach(range -> move(range, roomiest(), Duration.ZERO));
+    }
+
+    private Outlook roomiest() {
+      return takers.stream().filter(it -> !Pace.lags(it.server)).findFirst().orElse(takers.first());
+    }
+
     private void evenOut() {
       double meanShare = takers.stream().mapToDouble(outlook -> outlook.share).average().orElse(0);
       double meanLoad = takers.stream().mapToDouble(o -> o.server.load).average().orElse(0);
@@ -268,11 +302,21 @@ final class Spreader {
           takers.remove(least);
         } else if (range == null) {
           evening = false;
+          leader.leases.all().forEach(server -> server.slowToCopy = false);
         } else {
           allowance--;
-          move(range, least, EVENING_PATIENCE);
+          evenOut(range, most, least, most.share > TOO_MUCH * meanShare);
         }
       }
+    }
+
+    /** Waiting for copies from a server that is swamped would keep it swamped. */
+    private void evenOut(Range range, Outlook giver, Outlook taker, boolean urgent) {
+      ServerRecord server = giver.server;
+      boolean swamped = urgent && (server.slowToCopy || Pace.lags(server));
+      Move move = move(range, taker, swamped ? Duration.ZERO : EVENING_PATIENCE);
+      move.done.thenRun(
+          () -> server.slowToCopy |= leader.leaderTerm.passed(EVENING_PATIENCE, move.startNanos));
     }
 
     private @Nullable Range spare(ServerRecord server, double maxShare) {
@@ -286,7 +330,7 @@ final class Spreader {
           .orElse(null);
     }
 
-    private void move(Range range, @Nullable Outlook target, Duration patience) {
+    private Move move(Range range, @Nullable Outlook target, Duration patience) {
       Move move = leader.mover.start(range, target == null ? null : target.server, patience);
       count(move, range.interval().share());
       move.done.thenAccept(arrived -> {
@@ -294,6 +338,7 @@ final class Spreader {
           planSoon();
         }
       });
+      return move;
     }
 
     private void count(Move move, double share) {

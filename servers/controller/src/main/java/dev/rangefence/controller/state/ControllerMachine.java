@@ -117,7 +117,9 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
             ? ofV04
             : new Version7(versioned, state.fronts(), ended);
     ServerNotes.Image notes = state.notes().image();
+    SnapshotWriter departures = state.notes().departuresWriter();
     return folder -> {
+      departures.writeTo(folder);
       byte[] bytes = STORED.encode(stored);
       Files.write(folder.resolve(ANNEX_FILE), ANNEX.encode(new Annex1(checksum(bytes), notes)));
       Files.write(folder.resolve(SNAPSHOT_FILE), bytes);
@@ -144,6 +146,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     }
     state = decode(bytes);
     state.notes().restore(notes);
+    state.notes().restoreDepartures(folder);
   }
 
   private static ControllerState decode(byte[] bytes) {

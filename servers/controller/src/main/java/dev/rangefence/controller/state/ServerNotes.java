@@ -1,6 +1,11 @@
 package dev.rangefence.controller.state;
 
+import dev.rangefence.core.codec.Codec;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.raft.StateMachine.SnapshotWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +23,29 @@ public final class ServerNotes {
   /** As a snapshot holds them. */
   record Image(List<Long> barred, List<Expiry> expired) {}
 
-  /** The leases that their clients could not reach, until they have passed their trial (L8). */
+  record Departures(int count) {}
+
+  private static final String DEPARTURES_FILE = "departures";
+  private static final Codec<Departures> DEPARTURES = Codec.of(Departures.class);
+
+  /** The leases that were barred or fell behind, until they have passed their trial (L8, L14). */
   final Set<Long> barred = new TreeSet<>();
 
   private final Map<String, Expiry> expired = new LinkedHashMap<>();
 
+  private int departures;
+
   ServerNotes() {}
+
+  /** How many leases have ended since a server last joined (L13). */
+  public int departures() {
+    return departures;
+  }
+
+  /** Counts the leases that one command has begun and ended. */
+  public void countDepartures(Effects effects) {
+    departures = effects.joined.isEmpty() ? departures + effects.ended.size() : 0;
+  }
 
   public boolean isBarred(long lease) {
     return barred.contains(lease);
@@ -32,6 +54,19 @@ public final class ServerNotes {
   /** By the server's name. The caller keeps it up to date, since that takes a clock. */
   public Map<String, Expiry> expired() {
     return expired;
+  }
+
+  /** A file of its own, so that 0.5 can still read the snapshot. */
+  SnapshotWriter departuresWriter() {
+    byte[] bytes = DEPARTURES.encode(new Departures(departures));
+    return folder -> Files.write(folder.resolve(DEPARTURES_FILE), bytes);
+  }
+
+  void restoreDepartures(Path folder) throws IOException {
+    Path file = folder.resolve(DEPARTURES_FILE);
+    if (Files.exists(file)) {
+      departures = DEPARTURES.decode(Files.readAllBytes(file)).count();
+    }
   }
 
   Image image() {

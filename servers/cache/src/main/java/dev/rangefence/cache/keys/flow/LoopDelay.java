@@ -28,10 +28,12 @@ public final class LoopDelay {
 
   private boolean timing;
   private final AtomicLong overloads = new AtomicLong();
+  private final Lag lag;
 
   public LoopDelay(Loop loop) {
     this.loop = loop;
     this.sinceNanos = loop.clock().nanos();
+    this.lag = new Lag(sinceNanos);
   }
 
   /** Zero unless the loop is far behind. */
@@ -44,6 +46,7 @@ public final class LoopDelay {
       sinceNanos = loop.clock().nanos();
       loop.schedule(0, ring);
       timing = true;
+      lag.onTurnBegun(sinceNanos);
     }
     return delayNanos;
   }
@@ -58,11 +61,16 @@ public final class LoopDelay {
     return overloads.get();
   }
 
+  public Lag lag() {
+    return lag;
+  }
+
   private void ring() {
     long nowNanos = loop.clock().nanos();
     delayNanos = nowNanos - sinceNanos < PAUSE_NANOS ? 0 : nowNanos - sinceNanos;
     sinceNanos = nowNanos;
     timing = false;
+    lag.onTurnEnded(nowNanos);
     if (delayNanos >= OVERLOAD_NANOS) {
       overloads.incrementAndGet();
     }

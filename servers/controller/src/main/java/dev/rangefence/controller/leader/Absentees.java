@@ -1,0 +1,94 @@
+package dev.rangefence.controller.leader;
+
+import dev.rangefence.controller.state.ControllerState;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps vacant ranges for servers that are likely to come back (L13).
+ *
+ * <p>After a restart, servers return seconds apart. The first would be given the ranges of all, and
+ * be swamped while it is still cold. So if over a third of the servers are missing, those that are
+ * here get little more than their usual shares at first. That puts off writes to the other ranges,
+ * so the wait is short, and the loss of a single server never starts one.
+ */
+final class Absentees {
+  /** While none has come back, they may well be dead. */
+  private static final Duration WAIT_FOR_THE_FIRST = Duration.ofSeconds(5);
+
+  /** Half of the 30 s for which a range may be out. The servers' start takes some of the rest. */
+  private static final Duration WAIT_FOR_THE_OTHERS = Duration.ofSeconds(15);
+
+  /** A cluster that has done without some servers for this long no longer expects them. */
+  private static final Duration MEMORY = Duration.ofMinutes(1);
+
+  private final LeaderTerm leaderTerm;
+  private final Leases leases;
+
+  /** How many servers the cluster has lately had, and when it last had as many or missed some. */
+  private int usual;
+
+  private long usualNanos;
+
+  /** How many were present when every range last had a present owner, and the fewest since. */
+  private int presentWhenWhole;
+
+  private int fewestPresent;
+
+  /** Any later lease is of a server that has come back. */
+  private long lastLeaseWhenWhole;
+
+  private @Nullable Long waitBeganNanos;
+
+  Absentees(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
+    this.leaderTerm = leaderTerm;
+    this.leases = leases;
+    long names = leases.all().stream().map(ServerRecord::name).distinct().count();
+    this.usual = (int) names + state.notes().departures();
+    this.usualNanos = leaderTerm.nanos();
+    this.lastLeaseWhenWhole = leases.newestId();
+  }
+
+  /** Counts the servers. Call it before each plan. */
+  void survey(boolean anyVacant) {
+    int present = (int) leases.all().stream().filter(leases::isPresent).count();
+    boolean whole = !anyVacant && present == leases.all().size();
+    if (whole) {
+      presentWhenWhole = present;
+      lastLeaseWhenWhole = leases.newestId();
+    }
+    if (whole || present == 0 || present < fewestPresent) {
+      fewestPresent = present;
+      waitBeganNanos = null; // The wait counts from the last loss.
+    }
+    if (present >= usual || (whole && leaderTerm.passed(MEMORY, usualNanos))) {
+      usual = present;
+    }
+    if (present == usual || !whole) {
+      usualNanos = leaderTerm.nanos();
+    }
+  }
+
+  /** Whether all servers, or at least two, have been away together in the present outage. */
+  boolean wereMany() {
+    return fewestPresent == 0 || presentWhenWhole - fewestPresent > 1;
+  }
+
+  /** The share of the positions that a server has when none is missing. */
+  double usualShare() {
+    return 1.0 / Math.max(1, usual);
+  }
+
+  /** Whether to keep ranges back, now that some are vacant and so many servers could take them. */
+  boolean areAwaited(int heirs) {
+    if (waitBeganNanos == null) {
+      if (!wereMany() || 3 * heirs >= 2 * usual) {
+        return false;
+      }
+      waitBeganNanos = leaderTerm.nanos();
+    }
+    Duration wait =
+        leases.newestId() > lastLeaseWhenWhole ? WAIT_FOR_THE_OTHERS : WAIT_FOR_THE_FIRST;
+    return 4 * heirs < 3 * usual && !leaderTerm.passed(wait, waitBeganNanos);
+  }
+}
