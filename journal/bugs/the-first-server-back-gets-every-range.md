@@ -14,7 +14,7 @@ On one machine, with no load and default settings, the first of six servers had 
 ## Fix
 
 - `Absentees` knows how many servers the cluster usually has, and keeps vacant ranges for those that are missing (L13). Servers that are warming up inherit too.
-- After an orderly stop no lease is left to count. So the controllers count the leases that have ended since the last join, and keep that number in their snapshots.
+- After an orderly stop no lease is left to count. So the controllers count the servers that have left since the last join, and keep that number in their snapshots.
 - A server with over 1.5 times the mean share gives ranges away without waiting for copies, once it has lag or a copy has used up its 2 s.
 
 [The design](../ranges-go-where-there-is-room.md) has the options, the numbers and the cost.
@@ -26,4 +26,4 @@ On one machine, with no load and default settings, the first of six servers had 
 ## What is left
 
 Servers that get SIGTERM still hand their ranges to those that go on running, however few. Holding those ranges back would fail writes that succeed now.
-Servers that return over 15 s after the first find the ranges given out, and get their shares by evening out.
+A cluster that comes back with under three quarters of its servers on purpose waits the 15 s too, once. Servers that return over 15 s after the first find the ranges given out, and get their shares by evening out.

@@ -141,6 +141,20 @@ class RestartTest {
   }
 
   @Test
+  void leasesThatRanOutAfterTheirServersWereBackAreNotAwaitedAtTheNextRestart() {
+    kill(names);
+    bringBack(names, 0);
+    cluster.runFor(seconds(20));
+    kill(names);
+    restartControllers();
+    bringBack(names, 0);
+
+    cluster.runFor(seconds(8));
+
+    assertThat(cluster.status().unsettledRanges()).isZero();
+  }
+
+  @Test
   void oneLossAfterAnotherIsNeverAwaited() {
     for (String name : names.subList(1, SERVERS)) {
       kill(List.of(name));

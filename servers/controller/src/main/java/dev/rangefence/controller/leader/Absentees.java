@@ -28,7 +28,8 @@ final class Absentees {
   /** How many servers the cluster has lately had, and when it last had as many or missed some. */
   private int usual;
 
-  private long usualNanos;
+  /** Null while that is only this leader's first guess. */
+  private @Nullable Long usualNanos;
 
   /** How many were present when every range last had a present owner, and the fewest since. */
   private int presentWhenWhole;
@@ -45,7 +46,6 @@ final class Absentees {
     this.leases = leases;
     long names = leases.all().stream().map(ServerRecord::name).distinct().count();
     this.usual = (int) names + state.notes().departures();
-    this.usualNanos = leaderTerm.nanos();
     this.lastLeaseWhenWhole = leases.newestId();
   }
 
@@ -61,10 +61,10 @@ final class Absentees {
       fewestPresent = present;
       waitBeganNanos = null; // The wait counts from the last loss.
     }
-    if (present >= usual || (whole && leaderTerm.passed(MEMORY, usualNanos))) {
+    if (present >= usual || (whole && (usualNanos == null || leaderTerm.passed(MEMORY, usualNanos)))) {
       usual = present;
     }
-    if (present == usual || !whole) {
+    if (present == usual || (!whole && usualNanos != null)) {
       usualNanos = leaderTerm.nanos();
     }
   }

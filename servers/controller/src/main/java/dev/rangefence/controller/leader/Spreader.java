@@ -202,7 +202,9 @@ final class Spreader {
         return;
       }
       boolean awaiting = leader.absentees.areAwaited(takers.size());
-      double maxShare = (awaiting ? 1 + UNEVEN : TOO_MUCH) * leader.absentees.usualShare();
+      double usualShare = leader.absentees.usualShare();
+      double maxShare =
+          awaiting ? (1 + UNEVEN) * usualShare : Math.max(TOO_MUCH * usualShare, 1.0 / takers.size());
       // A range with no owner needs none of the steps of a move, only its grant.
       List<Handover> grants = new ArrayList<>();
       for (Range range : vacant) {

@@ -37,14 +37,15 @@ public final class ServerNotes {
 
   ServerNotes() {}
 
-  /** How many leases have ended since a server last joined (L13). */
+  /** How many servers have stopped in good order since one last joined (L13). */
   public int departures() {
     return departures;
   }
 
   /** Counts the leases that one command has begun and ended. */
   public void countDepartures(Effects effects) {
-    departures = effects.joined.isEmpty() ? departures + effects.ended.size() : 0;
+    int retired = effects.ended.size() - effects.expired.size();
+    departures = effects.joined.isEmpty() ? departures + retired : 0;
   }
 
   public boolean isBarred(long lease) {
