@@ -38,6 +38,13 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerNode implements RunningNode {
   private static final Logger LOG = System.getLogger(ControllerNode.class.getName());
 
+  /**
+   * A sixteenth of storage's reserve. A storage node may share the disk, and the controllers must
+   * outlast it: nothing else can give a dead server's keys an owner, or put a new node to use.
+   */
+  static final RaftSettings RAFT =
+      RaftSettings.defaults().withReserveBytes(RaftSettings.defaults().reserveBytes() / 16);
+
   private final Consensus consensus;
   private final Loop loop;
   private final Store store;
@@ -169,7 +176,7 @@ public final class ControllerNode implements RunningNode {
           host.network(),
           host.server(),
           host.newLoop("raft"),
-          RaftSettings.defaults());
+          RAFT);
     } catch (IOException e) {
       throw new StartupException(String.valueOf(e.getMessage()), e);
     }

@@ -174,6 +174,12 @@ final class Plan implements StateMachine<Decision, Boolean> {
     return DECISIONS;
   }
 
+  /** The state is small whatever users store, and a full disk is cured only by more commands. */
+  @Override
+  public boolean needsRoom(Decision decision) {
+    return false;
+  }
+
   @Override
   public void open(Path folder) {
     load(

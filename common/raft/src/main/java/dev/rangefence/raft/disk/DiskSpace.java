@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * deletes, elections, flushes and the snapshots that shorten the log can go on.
  */
 public final class DiskSpace {
-  private static final int LARGEST_SHARE_RESERVED = 10;
+  private static final double SMALL_DISK_BYTES = 5L << 30;
   private static final long LAST_BYTES = 1 << 20;
 
   private final LongSupplier gauge;
@@ -32,13 +32,18 @@ public final class DiskSpace {
     this.freeBytes = gauge.getAsLong();
   }
 
-  /** The disk that holds {@code folder}. On a small one, the reserve is cut to a tenth of it. */
+  /**
+   * The disk that holds {@code folder}. On a small one the reserve shrinks in proportion, so that
+   * of two nodes on one disk, the same one always stops first.
+   */
   public static DiskSpace of(Path folder, long reserveBytes) {
     File file = folder.toFile();
     return new DiskSpace(
-        file::getUsableSpace,
-        file::canWrite,
-        Math.min(reserveBytes, file.getTotalSpace() / LARGEST_SHARE_RESERVED));
+        file::getUsableSpace, file::canWrite, reserveOn(file.getTotalSpace(), reserveBytes));
+  }
+
+  public static long reserveOn(long diskBytes, long reserveBytes) {
+    return (long) (reserveBytes * Math.min(1, diskBytes / SMALL_DISK_BYTES));
   }
 
   /** Asks the file system again. */

@@ -4,7 +4,7 @@ import dev.rangefence.core.time.Clock;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Outcome.Reason;
 import dev.rangefence.raft.admission.Gossip;
-import dev.rangefence.raft.admission.ReplicaState;
+import dev.rangefence.raft.admission.PeerRoom;
 import dev.rangefence.raft.disk.DiskSpace;
 import java.time.Duration;
 import java.util.List;
@@ -12,28 +12,29 @@ import java.util.Optional;
 
 /**
  * What a leader does about full disks in its group. While a majority has room, nothing is refused:
- * a leader whose own disk is full makes way, and sends its callers on. Otherwise it takes only the
- * commands that need no room.
+ * a leader whose own disk is full makes way, and sends its callers on. Once it knows otherwise, it
+ * takes only the commands that need no room.
  */
 final class FullDisks {
   private static final long NUDGE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long ROOMY_NUDGE_PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
 
+  private final String self;
   private final DiskSpace disk;
   private final Gossip gossip;
   private final Changes changes;
   private final Clock clock;
   private final Runnable nudge;
   private long nudgedNanos;
-  private volatile boolean majorityHasRoom = true;
-  private volatile boolean peersHaveRoom;
+  private volatile PeerRoom peers = PeerRoom.UNKNOWN;
 
   /** {@code nudge} puts an empty entry through the log. */
-  FullDisks(DiskSpace disk, Gossip gossip, Changes changes, Clock clock, Runnable nudge) {
-    this.disk = disk;
+  FullDisks(NodeContext context, Gossip gossip, Changes changes, Runnable nudge) {
+    this.self = context.self().name();
+    this.disk = context.disk();
     this.gossip = gossip;
     this.changes = changes;
-    this.clock = clock;
+    this.clock = context.loop().clock();
     this.nudge = nudge;
     this.nudgedNanos = clock.nanos();
   }
@@ -41,9 +42,11 @@ final class FullDisks {
   /** Any thread may ask. */
   Optional<Reason> refusal(boolean needsRoom) {
     if (needsRoom ? disk.low() : disk.brimful()) {
-      return Optional.of(peersHaveRoom ? Reason.NOT_LEADER : Reason.DISK_FULL);
+      return Optional.of(peers.maySuffice() ? Reason.NOT_LEADER : Reason.DISK_FULL);
     }
-    return needsRoom && !majorityHasRoom ? Optional.of(Reason.DISK_FULL) : Optional.empty();
+    return needsRoom && !peers.maySufficeWithSelf()
+        ? Optional.of(Reason.DISK_FULL)
+        : Optional.empty();
   }
 
   /**
@@ -52,22 +55,19 @@ final class FullDisks {
    * waits behind them.
    */
   boolean isNeededFor(long first, long committed) {
-    return !peersHaveRoom && first > committed;
+    return !peers.suffices() && first > committed;
   }
 
   /** Call it on the peer loop, on followers too, so that a new leader knows at once. */
   void tick(boolean leading) {
     List<String> voters = changes.membership().voters().stream().map(Member::name).toList();
-    List<ReplicaState> peers =
-        voters.stream().flatMap(name -> gossip.stateOf(name).stream()).toList();
     List<String> successors = voters.stream().filter(changes::canLead).toList();
-    long full = peers.stream().filter(ReplicaState::full).count();
-    majorityHasRoom = full == 0 || 2 * (1 + peers.size() - full) > voters.size();
-    peersHaveRoom = 2 * (peers.size() - full) > voters.size();
-    if (leading && disk.low() && peersHaveRoom && !successors.isEmpty()) {
+    peers = PeerRoom.of(self, voters, gossip);
+    if (leading && disk.low() && peers.suffices() && !successors.isEmpty()) {
       changes.makeWayFor(successors.getFirst());
     } else if (leading) {
-      allowSnapshots(disk.tight() || full > 0 ? NUDGE_PAUSE_NANOS : ROOMY_NUDGE_PAUSE_NANOS);
+      allowSnapshots(
+          disk.tight() || peers.full() > 0 ? NUDGE_PAUSE_NANOS : ROOMY_NUDGE_PAUSE_NANOS);
     }
   }
 

@@ -36,6 +36,11 @@ public record RaftSettings(
     return Math.clamp(snapshotLogBytes / 8, 64 << 10, 16 << 20);
   }
 
+  public RaftSettings withReserveBytes(long bytes) {
+    return new RaftSettings(
+        electionTimeout, stallLimit, snapshotLogBytes, replayBytes, scrubPause, bytes);
+  }
+
   public RaftSettings withStallLimit(Duration limit) {
     return new RaftSettings(
         electionTimeout, limit, snapshotLogBytes, replayBytes, scrubPause, reserveBytes);

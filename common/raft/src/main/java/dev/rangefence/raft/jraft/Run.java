@@ -128,8 +128,7 @@ final class Run<C, R> {
             this::onFork);
     changes =
         new Changes(node, context.loop(), roster, gossip, logStorage, progress, driver::followed);
-    fullDisks =
-        new FullDisks(context.disk(), gossip, changes, context.loop().clock(), replica::prove);
+    fullDisks = new FullDisks(context, gossip, changes, replica::prove);
     gate =
         new Gate(
             group.name(),

@@ -89,6 +89,12 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     return COMMANDS;
   }
 
+  /** The state is small whatever users store, and a full disk is cured only by more commands. */
+  @Override
+  public boolean needsRoom(Command command) {
+    return false;
+  }
+
   @Override
   public void open(Path folder) {
     state = new ControllerState(Image.EMPTY);
