@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.Request;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,18 @@ class CrowdedKeysTest {
     List<String> asked = read("granted");
     assertThat(asked).hasSize(2).startsWith("a").doesNotHaveDuplicates();
     assertThat(read("granted")).containsExactly(asked.get(1));
+  }
+
+  @Test
+  void itPassesOverARepeaterThatIsSlow() {
+    cluster.set(KEY, "granted");
+    cluster.crowded.add(KEY);
+    String own = read("granted").get(1);
+    cluster.world.wires().hold(own, "app");
+    client.getAsync(KEY);
+    cluster.world.runFor(Duration.ofMillis(60));
+
+    assertThat(read("granted")).doesNotContain(own);
   }
 
   @Test

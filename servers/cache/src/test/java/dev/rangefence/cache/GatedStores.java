@@ -8,6 +8,7 @@ import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
@@ -27,6 +28,10 @@ final class GatedStores implements Store.Opener {
       CompletableFuture<Void> gate = new CompletableFuture<>();
       open = gate;
       return () -> gate.complete(null);
+    }
+
+    void fail() {
+      open = CompletableFuture.failedFuture(StoreUnavailable.unreachable("the gate fails"));
     }
 
     void bypass() {

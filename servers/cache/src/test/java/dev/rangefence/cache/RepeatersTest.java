@@ -178,6 +178,52 @@ final class RepeatersTest extends Story {
   }
 
   @Test
+  void aRepeaterWhoseStorageIsSilentStillTakesItsOwnersLateAnswer() {
+    b.stores().reads.shut();
+    world.wires().hold("a", "b");
+    CompletableFuture<String> early = member.get("k");
+    world.runFor(ofMillis(60));
+    CompletableFuture<String> late = member.get("k");
+    settle();
+
+    world.wires().heal();
+    settle();
+
+    assertThat(List.of(early, late)).allMatch(read -> "old".equals(read.getNow(null)));
+  }
+
+  @Test
+  void aRepeaterWhoseStorageIsSilentAsksAgainIfTheOwnerHasDeclined() {
+    b.stores().reads.shut();
+    await(a.owner().beginRelease());
+    a.owner().release();
+    a.stores().reads.fail();
+    CompletableFuture<String> read = member.get("k");
+    settle();
+    assertThat(read).isNotDone();
+
+    a.stores().reads.bypass();
+    world.runFor(ofMillis(250));
+
+    assertThat(read).isCompletedWithValue("old");
+  }
+
+  @Test
+  void aRepeaterThatHearsNeitherTheOwnerNorStorageSendsItsReadersAwayAndThenAtOnce() {
+    b.owner().showDeputy(node("c", 1 << 20).identity());
+    b.stores().reads.shut();
+    world.wires().hold("a", "b");
+    CompletableFuture<String> first = member.get("k");
+    world.runFor(ofMillis(600));
+    assertThat(first).isCompletedWithValue("UNAVAILABLE");
+
+    member.get("k"); // One read at a time goes on, to notice the end of the silence.
+    CompletableFuture<String> next = member.get("k");
+    settle();
+    assertThat(next).isCompletedWithValue("UNAVAILABLE");
+  }
+
+  @Test
   void nothingIsSubletUnderAnOwnersLeaseThatIsAboutToEnd() {
     a.owner().setLeaseLeft(ofMillis(540));
 

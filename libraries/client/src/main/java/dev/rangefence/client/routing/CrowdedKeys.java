@@ -65,18 +65,21 @@ public final class CrowdedKeys {
   /**
    * This client's own choice among the key's repeaters, or null if none works. A move changes the
    * choice only of the clients whose repeater has become the owner, and they spread over the rest.
+   * So do those of a slow one, until it has caught up.
    */
   public @Nullable Connection ownRepeater(Key key, RangeMap map) {
     int count = Math.min(MAX_REPEATERS, map.servers().size());
+    Connection slow = null;
     for (int i = 0; i < count; i++) {
       int step = i == 0 ? 0 : 1 + (salt / count + i) % (count - 1);
       CacheServer server = repeaterAt(key, map, (salt % count + step) % count);
       Connection connection = server == null ? null : connections.usable(server);
-      if (connection != null) {
+      if (connection != null && !connection.isSlow()) {
         return connection;
       }
+      slow = slow == null ? connection : slow;
     }
-    return null;
+    return slow;
   }
 
   public boolean isRepeater(Connection connection, Key key, RangeMap map) {

@@ -16,6 +16,7 @@ import dev.rangefence.store.Stored;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One question is out at a time. Its answer may be older than a reader who came after it left,
  * so that reader takes it only if it is leased, and otherwise goes with the next question. Whoever
- * the owner does not answer in time is answered from storage (C2).
+ * the owner does not answer in time is also sought in storage (C2), and takes the first answer:
+ * either of the two may be the one that this server cannot reach.
  */
 public final class RepeatedKey {
   private static final long PATIENCE_NANOS = Duration.ofMillis(50).toNanos();
@@ -46,8 +48,8 @@ public final class RepeatedKey {
   private boolean asking;
   private boolean overdue;
   private Timer patience = Timer.NONE;
-  private List<Reader> early = new ArrayList<>();
-  private List<Reader> late = new ArrayList<>();
+  private List<Waiter> early = new ArrayList<>();
+  private List<Waiter> late = new ArrayList<>();
 
   private int unreportedReads;
   private int idleReviews;
@@ -105,11 +107,14 @@ public final class RepeatedKey {
   public void read(Reader reader) {
     if (isLeased()) {
       reader.found(copy, sinceNanos);
-    } else if (overdue) {
-      repeater.readStorage(key, reader);
+      return;
+    }
+    Waiter waiter = new Waiter(reader);
+    late.add(waiter);
+    if (overdue) {
+      askStorage(waiter);
     } else {
       reader.waitsFor(Trace.Wait.WRITE);
-      late.add(reader);
       ask(false);
     }
   }
@@ -135,7 +140,7 @@ public final class RepeatedKey {
     }
     AskBatch one = new AskBatch(1).add(key, copy.version().value(), true);
     // The question leaves last, so that a failed allocation cannot let a second one follow it.
-    List<Reader> next = new ArrayList<>();
+    List<Waiter> next = new ArrayList<>();
     patience = repeater.loop().schedule(PATIENCE_NANOS, this::onOverdue);
     asking = true;
     early = late;
@@ -164,12 +169,13 @@ public final class RepeatedKey {
       early.addAll(late);
       late.clear();
     }
-    List<Reader> served = early;
+    List<Waiter> served = early;
     early = new ArrayList<>();
+    late.removeIf(Waiter::isAnswered);
     if (!late.isEmpty()) {
       ask(false);
     }
-    served.forEach(reader -> reader.found(answer, answerSinceNanos));
+    served.forEach(waiter -> waiter.reader().found(answer, answerSinceNanos));
   }
 
   /**
@@ -211,6 +217,8 @@ public final class RepeatedKey {
 
   void onNoAnswer() {
     endQuestion();
+    late.addAll(early);
+    early.clear();
     turnToStorage();
   }
 
@@ -221,11 +229,13 @@ public final class RepeatedKey {
   }
 
   private void turnToStorage() {
-    List<Reader> all = new ArrayList<>(early);
-    all.addAll(late);
-    early.clear();
-    late.clear();
-    all.forEach(reader -> repeater.readStorage(key, reader));
+    Stream.concat(early.stream(), late.stream()).toList().forEach(this::askStorage);
+  }
+
+  private void askStorage(Waiter waiter) {
+    if (waiter.turnsToStorage()) {
+      repeater.readStorage(key, waiter.reader());
+    }
   }
 
   void onVerdict(boolean crowded) {
@@ -256,6 +266,7 @@ public final class RepeatedKey {
    * with subleases send no reads, so only the owner knows whether their crowd lasts.
    */
   boolean review() {
+    late.removeIf(Waiter::isAnswered);
     if (++idleReviews > IDLE_REVIEWS && !asking && (!sublet || hasDispersed())) {
       return false;
     }

@@ -199,7 +199,7 @@ final class Shard {
     Tenure tenure = tenancy.unbrokenTenureAt(key.position());
     hints.adopt(key);
     Entry entry = finder.find(key);
-    if (tenure == null && !silence.watchesUnowned(key.position())) {
+    if (tenure == null && !reader.sparesTheOwner() && !silence.watchesUnowned(key.position())) {
       deputyReads.read(key, reader);
     } else if (tenure == null || !tenancy.mayAnswer(tenure, key.position())) {
       silence.read(key.position(), reader, miss -> deputyReads.read(key, miss));

@@ -353,6 +353,7 @@ final class ReadCall {
     private final Key key;
     private final long heldVersion;
     private final boolean wantsLease;
+    private final boolean crowded;
     private final long bound;
     private volatile Trace.Wait wait = Trace.Wait.NOTHING;
 
@@ -364,6 +365,7 @@ final class ReadCall {
       this.key = key;
       this.heldVersion = heldVersion;
       this.wantsLease = wantsLease;
+      this.crowded = isCrowded(index);
       this.bound = shared.ownership().lastVersion(key.position());
     }
 
@@ -377,6 +379,11 @@ final class ReadCall {
       return session.isClosed()
           ? 0
           : TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()) - (nowNanos - startNanos);
+    }
+
+    @Override
+    public boolean sparesTheOwner() {
+      return crowded;
     }
 
     @Override

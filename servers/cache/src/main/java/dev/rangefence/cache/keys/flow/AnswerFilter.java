@@ -26,6 +26,11 @@ public interface AnswerFilter {
       }
 
       @Override
+      public boolean sparesTheOwner() {
+        return reader.sparesTheOwner();
+      }
+
+      @Override
       public void waitsFor(Trace.Wait wait) {
         reader.waitsFor(wait);
       }

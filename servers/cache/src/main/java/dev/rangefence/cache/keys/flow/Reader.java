@@ -28,6 +28,13 @@ public interface Reader {
     return nanos;
   }
 
+  /**
+   * Whether its client came here only to spare the owner, and asks there if it is refused (R11).
+   */
+  default boolean sparesTheOwner() {
+    return false;
+  }
+
   /** Says why the answer will take a while. The last word counts. */
   default void waitsFor(Trace.Wait wait) {}
 

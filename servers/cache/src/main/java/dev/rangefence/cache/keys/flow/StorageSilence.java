@@ -15,7 +15,8 @@ import java.util.function.Consumer;
  * Sends an owner's readers to the deputy (C2) once storage has said nothing to any of its loops for
  * half a second, or its lease has lapsed with nobody answering. The owner may be the one that is
  * cut off, and since it answers pings, its clients go only if it refuses. If storage itself is
- * down, they lose nothing by waiting there instead.
+ * down, they lose nothing by waiting there instead. A repeater's readers are sent to the owner in
+ * the same way.
  *
  * <p>Overload is not silence. While storage answers anything, be it with a refusal, the readers
  * stay: the deputy would ask the same storage, for a value that the owner then does not get.
