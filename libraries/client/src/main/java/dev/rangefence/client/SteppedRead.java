@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A later run first reads all the keys of the run before it together. If the function asks for
  * the same keys again, as it mostly does, nothing can then go wrong. If its keys depend on a value
- * that keeps changing, writes are paused from the third run on, or the second if it is slow.
+ * that keeps changing, writes are paused from the third run on.
  */
 final class SteppedRead<T extends @Nullable Object> {
   /** A step that is late knows why, so it fails first. */
   private static final long GRACE_NANOS = 500_000_000;
+
+  private static final int FIRST_RUN_WITH_PAUSES = 3;
 
   private final RoutingClient client;
   private final Reads reads;
@@ -129,7 +131,7 @@ final class SteppedRead<T extends @Nullable Object> {
   }
 
   private SnapshotRun begin(List<Key> likely) {
-    if (PauseRequests.areDue(++runs, reads.clock().nanos() - startNanos)) {
+    if (++runs == FIRST_RUN_WITH_PAUSES) {
       pauses.turnOn();
     }
     return new SnapshotRun(client, reads, pauses, memory, deadlineNanos, fromOutside, likely);

@@ -418,6 +418,10 @@ class SnapshotStoriesTest {
 
   /** Writes each key 400 times a second, with a new value each time, and collects the writes. */
   private List<CompletableFuture<Version>> writeHot() {
+    return writeHot(BOTH);
+  }
+
+  private List<CompletableFuture<Version>> writeHot(List<Key> keys) {
     List<CompletableFuture<Version>> writes = new ArrayList<>();
     cluster
         .process("writer")
@@ -425,7 +429,7 @@ class SnapshotStoriesTest {
         .every(
             Duration.ofNanos(2_500_000),
             () ->
-                BOTH.forEach(
+                keys.forEach(
                     key -> writes.add(writer.putAsync(key, Bytes.utf8("n" + writes.size())))));
     world.wires().delay("reader", "*", ofMillis(20));
     world.wires().delay("*", "reader", ofMillis(20));
@@ -451,12 +455,36 @@ class SnapshotStoriesTest {
     assertAllCommitSoon(writes);
   }
 
-  @Test
-  void aReadPausesItsHotKeysBeforeItsQuietOnes() {
+  private List<Request.Pause> watchPauses() {
     List<Request.Pause> pauses = new ArrayList<>();
     world
         .wires()
         .onNext(message -> message instanceof Request.Pause pause && !pauses.add(pause), () -> {});
+    return pauses;
+  }
+
+  @Test
+  void slowReadsPauseNothingForOneHotKeyAndAnotherThatChangesOnce() {
+    List<Request.Pause> pauses = watchPauses();
+    writeHot(List.of(ADA));
+    world.wires().delay("*", "reader", ofMillis(800));
+
+    for (int i = 0; i < 20; i++) {
+      CompletableFuture<?> read = reader.getAllAsync(BOTH);
+      CompletableFuture<?> steps =
+          reader.snapshotAsync(view -> view.getAsync(ADA).thenCompose(_ -> view.getAsync(SECRET)));
+      world.runFor(ofMillis(300));
+      put(SECRET, "changed " + i);
+      world.await(CompletableFuture.allOf(read, steps));
+      world.runFor(ofSeconds(1));
+    }
+
+    assertThat(pauses).isEmpty();
+  }
+
+  @Test
+  void aReadPausesItsHotKeysBeforeItsQuietOnes() {
+    List<Request.Pause> pauses = watchPauses();
     writeHot();
 
     while (pauses.isEmpty()) {

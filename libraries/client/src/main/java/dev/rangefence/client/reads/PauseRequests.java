@@ -17,8 +17,6 @@ import java.util.concurrent.CompletableFuture;
  * sent to the wrong server, costs the read another round.
  */
 public final class PauseRequests {
-  private static final int FIRST_TRY_WITH_PAUSES = 3;
-
   /** A read that has taken this long cannot afford a try that is likely to fail. */
   private static final long SLOW_NANOS = 400_000_000;
 
@@ -35,11 +33,6 @@ public final class PauseRequests {
     this.startNanos = startNanos;
     this.reads = reads;
     this.read = read;
-  }
-
-  /** Whether a read needs pauses for its round, or its run, of this number. The first is 1. */
-  public static boolean areDue(int number, long tookNanos) {
-    return number >= FIRST_TRY_WITH_PAUSES || (number > 1 && tookNanos > SLOW_NANOS);
   }
 
   /** From any thread. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *       always the answers' ages prove the snapshot, and this is the only round.
  *   <li>Otherwise the answers that may have ended too soon are confirmed: by their leases if they
  *       still hold, or else by asking again with their versions.
- *   <li>If keys have changed again, their owners are asked to pause writes from here on (S5).
+ *   <li>If several keys keep changing, their owners are asked to pause writes from here on (S5).
  * </ol>
  *
  * Only a {@code ProvisionalReader} sees an answer before the last round has ended.
@@ -343,7 +343,7 @@ public final class Query<T> extends AdmittedRead<T> {
     if (round == 2) {
       reads.counters().secondRounds.increment();
     }
-    if (PauseRequests.areDue(round, nowNanos - startNanos)) {
+    if (set.needsPauses()) {
       pauses = pauses == null ? new PauseRequests(reads, future, startNanos) : pauses;
       pauses.turnOn();
     }

@@ -85,6 +85,9 @@ public final class ReadSet {
   /** Among many keys, each round may be spoilt by another that had been quiet. */
   private boolean quietKeyChanged;
 
+  /** Made with the first change. */
+  private @Nullable Churn churn;
+
   private boolean contradicted;
   private long clockCheckNanos;
   private long clockCheckMillis;
@@ -261,7 +264,9 @@ public final class ReadSet {
   }
 
   private void put(int slot, long encoded, Payload value, long from, long until, long group) {
-    quietKeyChanged |= isQuiet(slot) && from > timed(slot).from() && from > -QUIET_NANOS;
+    if (isAnswered(slot) && from > timed(slot).from()) {
+      noteLaterStart(slot, from);
+    }
     answered += isAnswered(slot) ? 0 : 1;
     versions[slot] = encoded ^ Long.MIN_VALUE;
     if (holdsValues()) {
@@ -274,6 +279,16 @@ public final class ReadSet {
     times[slot] = new Timed(from, until, group);
     maxFrom = Math.max(maxFrom, from);
     minUntil = Math.min(minUntil, until);
+  }
+
+  /** An absence or a page may start later each time, and so spoil rounds, with no new version. */
+  private void noteLaterStart(int slot, long from) {
+    Timed before = timed(slot);
+    quietKeyChanged |= isQuiet(slot) && from > -QUIET_NANOS;
+    if (from > before.until()) {
+      churn = churn == null ? new Churn() : churn;
+      churn.noteChange(slot, before.from() > before.until());
+    }
   }
 
   private void hold(int slot, Payload value) {
@@ -392,6 +407,10 @@ public final class ReadSet {
       spans.set(slot, answer.from(), answer.until(), answer.group());
     }
     return spans.review();
+  }
+
+  boolean needsPauses() {
+    return churn != null && churn.needsPauses();
   }
 
   /** Whether writes of this slot are likely to spoil the next round (S5). */

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * writers' turn lasts as long as they have waited, up to {@link #TERM}, or they would get only one
  * commit for each pause.
  *
+ * <p>A long term is for a key with few writes. Slow readers overlap, and would keep a busy one
+ * paused nearly all the time. So a gate that has kept {@link #BUSY_WRITES} waiting for {@link
+ * #TERM} opens, whoever has asked for it, and those writes are not held again before storage.
+ *
  * <p>A pause holds only the writes of keys that its user may read. Its positions cannot show that,
  * since a tag can put a key with any prefix at any position. So each list of prefixes has gates of
  * its own, and a write waits at all that cover it, side by side.
@@ -41,6 +45,8 @@ public final class WritePauses {
 
   /** For a reader whose rounds are slow. No shorter pause would ever see it through. */
   public static final Duration LONGEST_TERM = Duration.ofMillis(1600);
+
+  public static final int BUSY_WRITES = 64;
 
   private static final Duration SLOW_READERS_TERM = Duration.ofSeconds(1);
 
@@ -94,6 +100,18 @@ public final class WritePauses {
     /** Bounded by the server's limit on waiting writes. */
     final List<Runnable> held = new ArrayList<>();
 
+    /** Since it began to hold. Before storage, most of them wait behind the one that it holds. */
+    int arrivals;
+
+    int openings;
+
+    void open() {
+      openings++;
+      lastAwaited = 0;
+      held.forEach(Runnable::run);
+      held.clear();
+    }
+
     boolean isWritersTurn(long nowNanos) {
       return writersTurn != null && nowNanos - writersTurn.fromNanos < writersTurn.lengthNanos;
     }
@@ -120,15 +138,20 @@ public final class WritePauses {
             loop.execute(goOn);
           }
         };
-    gates
-        .getOrDefault(new Place(write.anyKey().position(), stage), Map.of())
+    long position = write.anyKey().position();
+    gatesAt(position, stage)
         .forEach((keys, gate) -> {
-          if (!gate.isWritersTurn(loop.clock().nanos())
-              && write.changes().stream().map(Change::key).anyMatch(keys)) {
+          if (!gate.isWritersTurn(loop.clock().nanos()) && touches(write, keys)) {
             closedGates[0]++;
-            waitAt(gate, stage, loop, pass);
+            waitAt(gate, new Place(position, stage), loop, pass);
           }
         });
+    if (stage == Stage.ARRIVED) {
+      for (Stage each : Stage.values()) {
+        gatesAt(position, each)
+            .forEach((keys, gate) -> gate.arrivals += touches(write, keys) ? 1 : 0);
+      }
+    }
     waits += closedGates[0] > 0 ? 1 : 0;
     return closedGates[0] > 0;
   }
@@ -138,19 +161,48 @@ public final class WritePauses {
     return waits;
   }
 
-  private void waitAt(Gate gate, Stage stage, Loop loop, Runnable pass) {
+  private Map<Predicate<Key>, Gate> gatesAt(long position, Stage stage) {
+    return gates.getOrDefault(new Place(position, stage), Map.of());
+  }
+
+  private static boolean touches(Transaction write, Predicate<Key> keys) {
+    return write.changes().stream().map(Change::key).anyMatch(keys);
+  }
+
+  private void waitAt(Gate gate, Place place, Loop loop, Runnable pass) {
     long sinceNanos = loop.clock().nanos();
     if (gate.held.isEmpty()) {
       gate.awaited = gate.pauses;
       gate.lastAwaited = lastNumber;
+      gate.arrivals = 0;
+      int openings = gate.openings;
+      loop.execute(() -> reviewLater(gate, openings, place.position(), loop));
     }
-    if (gate.held.isEmpty() && stage == Stage.READY_FOR_STORAGE) {
+    if (gate.held.isEmpty() && place.stage() == Stage.READY_FOR_STORAGE) {
       gate.held.add(() -> {
         long nowNanos = loop.clock().nanos();
         gate.writersTurn = new Turn(nowNanos, Math.min(nowNanos - sinceNanos, TERM.toNanos()));
       });
     }
     gate.held.add(pass);
+  }
+
+  private void reviewLater(Gate gate, int openings, long position, Loop loop) {
+    loop.schedule(TERM, () -> review(gate, openings, position, loop));
+  }
+
+  private synchronized void review(Gate gate, int openings, long position, Loop loop) {
+    if (gate.openings != openings) {
+      return;
+    } else if (gate.arrivals < BUSY_WRITES) {
+      reviewLater(gate, openings, position, loop);
+      return;
+    }
+    gate.open();
+    for (Gate later : gatesAt(position, Stage.READY_FOR_STORAGE).values()) {
+      later.open();
+      later.writersTurn = new Turn(loop.clock().nanos(), TERM.toNanos());
+    }
   }
 
   /** The caller must {@link #end} it, once, within its term. */
@@ -171,8 +223,7 @@ public final class WritePauses {
       Map<Predicate<Key>, Gate> here = Objects.requireNonNull(gates.get(place));
       Gate gate = Objects.requireNonNull(here.get(pause.keys));
       if (pause.number <= gate.lastAwaited && --gate.awaited == 0) {
-        gate.held.forEach(Runnable::run);
-        gate.held.clear();
+        gate.open();
       }
       if (--gate.pauses == 0) {
         here.remove(pause.keys);
