@@ -26,6 +26,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -288,6 +291,35 @@ class WriteStoriesTest extends WriteStory {
     cluster.process("other").loop().every(ofMillis(100), () -> other.deleteAsync(ACL));
 
     assertThat(writeOverASlowLink(30_000)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each batch holds the key for a roll call that an unrelated key has caused",
+      withExceptions = AssertionError.class)
+  void aDistantClientsBatchesHoldUpAnothersWriteForHalfASecondAtMost() {
+    Key row = Key.of("{table}row");
+    AtomicInteger names = new AtomicInteger();
+    Supplier<Key> fresh = () -> Key.of("{table}" + names.incrementAndGet());
+    world.wires().delay("app", "cache-*", ofMillis(100));
+    world.wires().delay("cache-*", "app", ofMillis(100));
+    cluster.process("other").loop().every(ofMillis(2), () -> other.putAsync(fresh.get(), Bytes.EMPTY));
+    for (int caller = 0; caller < 16; caller++) {
+      commitBatchesForEver(row, fresh);
+    }
+    world.runFor(ofSeconds(1));
+
+    for (int i = 0; i < 3; i++) {
+      CompletableFuture<?> put = other.putAsync(row, Bytes.EMPTY);
+      world.runFor(ofMillis(600));
+      assertThat(put).isCompleted();
+    }
+  }
+
+  private void commitBatchesForEver(Key row, Supplier<Key> fresh) {
+    Batch batch = new Batch().put(row, Bytes.EMPTY);
+    Stream.generate(fresh).limit(500).forEach(key -> batch.put(key, Bytes.EMPTY));
+    app.write(batch).thenRun(() -> world.after(1_000_000, () -> commitBatchesForEver(row, fresh)));
   }
 
   private WriteOutcome writeOverASlowLink() {

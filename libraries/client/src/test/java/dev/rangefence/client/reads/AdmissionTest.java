@@ -277,4 +277,30 @@ class AdmissionTest {
     offer(4 * CAPACITY, ofSeconds(1));
     assertThat(hits).isEqualTo(4 * CAPACITY / hitsEvery);
   }
+
+  @Test
+  @ExpectedToFail(value = "one limit covers all storage groups", withExceptions = AssertionError.class)
+  void oneGroupThatShedsFailsNoMissOfAnother() {
+    capacity = 5;
+    List<Read> ofASoundGroup = new ArrayList<>();
+    loop.every(
+        ofMillis(50),
+        () -> {
+          Read read =
+              new Read(loop.clock().nanos() + ofSeconds(5).toNanos()) {
+                @Override
+                public void start() {
+                  admission.missed(this);
+                  finish(true);
+                  admission.ended(this, true);
+                }
+              };
+          ofASoundGroup.add(read);
+          admission.admit(read, read::start);
+        });
+
+    offer(100, ofSeconds(30));
+
+    assertThat(ofASoundGroup).noneMatch(read -> read.future.isCompletedExceptionally());
+  }
 }

@@ -2,7 +2,9 @@ package dev.rangefence.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ReadWatchTest {
   @Test
@@ -19,5 +21,20 @@ final class ReadWatchTest {
     }
     watch.look(ReadWatch.PATIENCE);
     assertThat(watch.isHanging()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "only one read that stands still counts", withExceptions = AssertionError.class)
+  void aDiskOnWhichEveryReadTakesASecondIsNoticedWithinThirty() {
+    ReadWatch watch = new ReadWatch();
+    boolean noticed = false;
+    for (int second = 0; second < 30; second++) {
+      try (ReadWatch.Read _ = watch.begin()) {
+        watch.look(Duration.ofMillis(500));
+        watch.look(Duration.ofMillis(500));
+        noticed |= watch.isHanging();
+      }
+    }
+    assertThat(noticed).isTrue();
   }
 }
