@@ -483,6 +483,21 @@ class SnapshotStoriesTest {
   }
 
   @Test
+  void ofTwoKeysThatKeepChangingAReadPausesTheOneWithFewerWrites() {
+    List<Request.Pause> pauses = watchPauses();
+    writeHot(List.of(ADA));
+    cluster.process("writer").loop().every(ofMillis(15), () -> writer.putAsync(SECRET, Bytes.EMPTY));
+
+    for (int i = 0; i < 200; i++) {
+      soon(reader.getAllAsync(BOTH));
+    }
+
+    long[] paused = pauses.stream().flatMapToLong(it -> Arrays.stream(it.positions())).toArray();
+    long ofHot = Arrays.stream(paused).filter(position -> position == ADA.position()).count();
+    assertThat(4 * ofHot).isLessThan(paused.length);
+  }
+
+  @Test
   void aReadPausesItsHotKeysBeforeItsQuietOnes() {
     List<Request.Pause> pauses = watchPauses();
     writeHot();

@@ -105,6 +105,10 @@ final class KeysCall extends Call {
     this.seat = scratch.fetches.seat(this);
   }
 
+  boolean isToDeputy() {
+    return deputy;
+  }
+
   /** Its server, unless that is asked as a deputy or for one large value. */
   @Nullable Connection ordinaryServer() {
     return deputy || full() ? null : connection;

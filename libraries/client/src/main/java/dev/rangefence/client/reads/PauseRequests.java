@@ -24,6 +24,7 @@ public final class PauseRequests {
   private final long startNanos;
   private final CompletableFuture<?> read;
   private volatile boolean on;
+  private volatile boolean sparesNone;
 
   // On the loop.
   private final Set<Connection> asked = new LinkedHashSet<>();
@@ -35,8 +36,14 @@ public final class PauseRequests {
     this.read = read;
   }
 
-  /** From any thread. */
+  /** For a read whose choice of keys keeps changing, which one key can cause. From any thread. */
   public void turnOn() {
+    sparesNone = true;
+    on = true;
+  }
+
+  /** Leaves out the key that {@link Churn} spares. */
+  void turnOnForChurn() {
     on = true;
   }
 
@@ -57,11 +64,14 @@ public final class PauseRequests {
     Map<Connection, Set<Long>> byOwner = new LinkedHashMap<>();
     Map<Connection, Set<Long>> byDeputy = new LinkedHashMap<>();
     boolean slow = reads.clock().nanos() - startNanos > SLOW_NANOS;
+    Churn churn = set.churn();
+    int spared = sparesNone || churn == null ? Churn.NO_SLOT : churn.spared();
     for (int slot = 0; slot < set.size(); slot++) {
-      if (!slow && !set.mayChange(slot)) {
+      Key key = set.key(slot);
+      if ((!slow && !set.mayChange(slot))
+          || (spared != Churn.NO_SLOT && key.position() == set.key(spared).position())) {
         continue;
       }
-      Key key = set.key(slot);
       Connection owner = reads.router().owner(key);
       boolean direct = owner == null || owner.problem() == null;
       Connection server = direct ? owner : reads.router().deputy(key);

@@ -223,6 +223,10 @@ public final class Query<T> extends AdmittedRead<T> {
     int heldBytes = set.value(slot).length();
     latestFrom = Math.max(latestFrom, fromNanos - startNanos);
     record(slot, version, value, fromNanos, call.trueUntilNanos(), group);
+    Churn churn = set.churn();
+    if (churn != null && !(call instanceof KeysCall keys && keys.isToDeputy())) {
+      churn.noteAge(slot, call.repliedNanos - fromNanos);
+    }
     answered(slot, (long) set.value(slot).length() - heldBytes, call);
   }
 
@@ -343,9 +347,10 @@ public final class Query<T> extends AdmittedRead<T> {
     if (round == 2) {
       reads.counters().secondRounds.increment();
     }
-    if (set.needsPauses()) {
+    Churn churn = set.churn();
+    if (churn != null && churn.needsPauses()) {
       pauses = pauses == null ? new PauseRequests(reads, future, startNanos) : pauses;
-      pauses.turnOn();
+      pauses.turnOnForChurn();
     }
     together = FrontedCall.startIfDue(reads, this);
     for (int slot = 0; slot < confirming.length; slot++) {

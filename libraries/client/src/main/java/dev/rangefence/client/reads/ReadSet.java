@@ -409,8 +409,9 @@ public final class ReadSet {
     return spans.review();
   }
 
-  boolean needsPauses() {
-    return churn != null && churn.needsPauses();
+  /** Null while no answer has changed. */
+  @Nullable Churn churn() {
+    return churn;
   }
 
   /** Whether writes of this slot are likely to spoil the next round (S5). */
