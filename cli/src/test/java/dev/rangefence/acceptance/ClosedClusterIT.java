@@ -31,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A first import founds the cluster closed. The test itself plays a run that has stopped. */
 final class ClosedClusterIT {
@@ -66,7 +65,7 @@ final class ClosedClusterIT {
     RangefenceClient client =
         cluster
             .clientBuilder()
-            .name(Loading.CLIENT_NAME)
+            .name(cluster.admin().loaderName().join())
             .copies(Copies.NONE)
             .readTimeout(Duration.ofMinutes(1))
             .writeTimeout(Duration.ofMinutes(1))
@@ -81,7 +80,7 @@ final class ClosedClusterIT {
     try (RangefenceClient stalled = loadAda(GRANTS_NAME)) {
       cli.run("backup", folder.resolve("half")).fails(3, "closed");
       cli.run("export", "--without-missing").fails(3, "closed");
-      piping.run("import", "--if-absent", "--timeout", "1s").fails(3, "Nothing was written");
+      piping.run("import", "--overwrite", "--timeout", "1s").fails(3, "Nothing was written");
       recoverTheControllers();
       cli.run("get", "bob", "--timeout", "1m").fails(3, "closed");
 
@@ -93,6 +92,7 @@ final class ClosedClusterIT {
       cli.run("get", "ada", "--timeout", "1m").exits(1);
       assertThatThrownBy(() -> stalled.put(ADA, EDITOR)).hasMessageContaining("is open");
       piping.run("import").fails(3, "is open");
+      piping.run("import", "--overwrite").fails(3, "before", "--again");
       assertThat(cli.ok("export").out()).hasLineCount(1);
     }
   }
@@ -183,20 +183,22 @@ final class ClosedClusterIT {
     assertThat(cli.ok("get", "bob").out()).isEqualTo("viewer");
   }
 
+  /** The recovery has lost all that the first run wrote, so another source may begin. */
   @Test
-  @ExpectedToFail(
-      value = "servers take any loader's writes until the cluster opens",
-      withExceptions = AssertionError.class)
   void aRunThatWakesLateAddsNoKeyAfterTheLastCheck() {
-    try (RangefenceClient own = loadAda(GRANTS_NAME);
-        RangefenceClient late = cluster.clientBuilder().name(Loading.CLIENT_NAME).build()) {
-      Loader loader = new Loader(cluster.admin(), own, GRANTS_NAME, 1);
-      loader.begin(0, "").join();
-      loader
-          .seal(0, "", new Versions(), () -> CompletableFuture.completedFuture(new Versions()))
-          .join();
+    try (RangefenceClient late = loadAda("an earlier file")) {
+      late.deleteAsync(ADA).join();
+      Loading.BANNERS.forEach(banner -> late.deleteAsync(banner).join());
+      recoverTheControllers();
 
-      loader.openIfWhole(() -> late.putAsync(Key.of("eve"), EDITOR).handle((_, _) -> 0)).join();
+      try (RangefenceClient own = loadAda(GRANTS_NAME)) {
+        Loader loader = new Loader(cluster.admin(), own, GRANTS_NAME, 1);
+        loader.begin(0, "").join();
+        loader
+            .seal(0, "", new Versions(), () -> CompletableFuture.completedFuture(new Versions()))
+            .join();
+        loader.openIfWhole(() -> late.putAsync(Key.of("eve"), EDITOR).handle((_, _) -> 0)).join();
+      }
     }
 
     cli.run("get", "eve").exits(1);

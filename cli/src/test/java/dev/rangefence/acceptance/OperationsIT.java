@@ -1,6 +1,5 @@
 package dev.rangefence.acceptance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,12 +114,10 @@ class OperationsIT {
             + "{\"key_base64\": \"YnVsazr/\", \"value_base64\": \"AP8=\"}\n"
             + "{\"key\": \"bulk:é\", \"value\": \"\"}\n";
     assertThat(
-            cli.ok("import", "--if-absent", Files.writeString(folder.resolve("in.jsonl"), lines))
+            cli.ok("import", "--overwrite", Files.writeString(folder.resolve("in.jsonl"), lines))
                 .err())
         .contains("imported 2,002 of 3,002 keys")
         .containsPattern("confirmed 2,002 keys.*\\n$");
-    cli.reading("{\"key\": \"bulk:7\", \"value\": \"late\"}".getBytes(UTF_8))
-        .ok("import", "--if-absent");
 
     Path exported = folder.resolve("out.jsonl");
     cli.ok("export", exported);
@@ -146,7 +143,7 @@ class OperationsIT {
     try (OutputStream out = new GZIPOutputStream(zipped)) {
       Files.copy(exported, out);
     }
-    assertThat(cli.reading(zipped.toByteArray()).ok("import", "--overwrite").err())
+    assertThat(cli.reading(zipped.toByteArray()).ok("import", "--overwrite", "--again").err())
         .contains("2,002 keys");
     byte[] torn = Arrays.copyOf(zipped.toByteArray(), zipped.size() - 1);
     cli.run("import", Files.write(folder.resolve("cut.gz"), torn)).fails(2, "cut short");

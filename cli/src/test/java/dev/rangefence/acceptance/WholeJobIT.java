@@ -149,23 +149,21 @@ class WholeJobIT {
   }
 
   @Test
-  void aKeysLastLineWinsWhereOnlyAbsentKeysAreWritten() throws IOException {
-    real.ok("put", "kept", "mine");
+  void aKeysLastLineWins() throws IOException {
     for (String key : List.of("filed", "piped")) {
-      String lines = line(key, "editor") + line("kept", "theirs") + line(key, "revoked");
+      String lines = line(key, "editor") + line(key, "revoked");
       Path file = Files.writeString(folder.resolve(key), lines);
       real.reading(lines.getBytes(UTF_8))
-          .ok("import", "--if-absent", key.equals("piped") ? "-" : file);
+          .ok("import", "--overwrite", key.equals("piped") ? "-" : file);
       assertThat(real.ok("get", key).out()).isEqualTo("revoked");
     }
-    assertThat(real.ok("get", "kept").out()).isEqualTo("mine");
   }
 
   @Test
   void anImportThatIsRunAgainUndoesNoRevocation() throws IOException {
     String lines = line("ada", "editor") + line("bob", "editor");
     Path file = Files.writeString(folder.resolve("grants"), lines);
-    real.ok("import", "--if-absent", file);
+    real.ok("import", "--overwrite", file);
     real.ok("delete", "ada");
     real.ok("put", "bob", "revoked");
 
@@ -181,7 +179,7 @@ class WholeJobIT {
     real.reading(cut.getBytes(UTF_8)).run("batch", "--put-lines", "-").fails(2, "cut short");
     real.run("get", "{t}1").exits(1);
     real.run("import").fails(2, "empty", "--partial");
-    real.ok("import", "--if-absent", "--partial");
+    real.ok("import", "--overwrite", "--partial");
   }
 
   @Test
@@ -228,19 +226,19 @@ class WholeJobIT {
       Cli cli = Cli.on(cluster);
       Path backups = folder.resolve("backups");
       cli.ok(
-          "import", "--if-absent", Files.write(folder.resolve("none"), cli.ok("export").bytes()));
+          "import", "--overwrite", Files.write(folder.resolve("none"), cli.ok("export").bytes()));
       Process job = cli.builder("import", "--overwrite", "--timeout", "3s").start();
       try (Writer lines = job.outputWriter(UTF_8)) {
-        // More than the buffers hold, so that the first line is read.
+        // More than the buffers hold, so that the command has found its cluster.
         lines.append(line("early", "v")).append("\n".repeat(1 << 18)).flush();
-        assertThat(Waiting.until(Duration.ofMinutes(1), () -> cli.run("get", "early").exit() == 0))
-            .isTrue();
+        cli.ok("put", "early", "v");
         cli.ok("backup", backups);
         cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
         cluster.foundAsHeir();
         lines.append(line("late", "v"));
       }
-      assertThat(job.onExit().join().exitValue()).isEqualTo(4);
+      assertThat(job.onExit().join().exitValue()).isEqualTo(3);
+      cli.run("get", "late").exits(1);
 
       cli.run("backup", backups).fails(3, "another cluster's");
       cli.run("restore", backups).fails(3, "is open");

@@ -43,7 +43,7 @@ public final class RecoverCommand extends TargetedCommand {
     System.out.println(
         """
         The controllers are %s. Recovery will:
-          - take the cluster's id, its tablets and its highest token from storage, and change no key;
+          - take the cluster's id, tablets, tokens, version and switches from storage, and change no key;
           - ask again before it gives up keys that storage has lost;
           - fence every former owner, and wait 13 s until every earlier lease has ended;
           - grant all ranges anew, so that cache servers start cold. Drains and manual splits are forgotten.

@@ -9,11 +9,9 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.control.admin.AdminClient;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Fronted;
-import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import java.time.Duration;
@@ -37,10 +35,7 @@ final class Reservation {
     change.run();
     Key late;
     try {
-      target
-          .client(PAGE_TIMEOUT)
-          .putAsync(Fronted.RESERVATION, Bytes.utf8("keys under sql/ are fronted"))
-          .join();
+      target.client(PAGE_TIMEOUT).putAsync(Fronted.RESERVATION, Fronted.RESERVED).join();
       admin.reserveFronted().join();
       late = first ? storedKey(target) : null;
     } catch (CompletionException | ReadException | CommandFailure e) {
@@ -76,10 +71,6 @@ final class Reservation {
 
   private static void check(Target target) {
     ClosedCluster.refuse(target.admin());
-    // The controllers would refuse only once the database has been changed.
-    if (!target.admin().clusterVersion().join().isAtLeast(ClusterVersion.V0_4)) {
-      throw new CommandFailure(Exit.REFUSED, "run 'rangefence finish-upgrade' first");
-    }
     Key stored = storedKey(target);
     if (stored != null) {
       throw new CommandFailure(

@@ -7,7 +7,6 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Compression;
-import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.ReadBack;
 import dev.rangefence.store.Page;
@@ -46,11 +45,10 @@ final class DirectLoad {
     this.room = room;
   }
 
-  /** Yields nothing on PostgreSQL, or if some nodes may be of release 0.4. */
+  /** Yields nothing on PostgreSQL. */
   static Optional<DirectLoad> into(Target target, Duration timeout, Share share) {
     StorageOverview overview = target.storage().overview().join();
-    if ((overview.groups().isEmpty() && overview.nodes().isEmpty())
-        || !target.admin().clusterVersion().join().isAtLeast(ClusterVersion.V0_5)) {
+    if (overview.groups().isEmpty() && overview.nodes().isEmpty()) {
       return Optional.empty();
     }
     ClusterAccess access = target.access();

@@ -1,8 +1,10 @@
 package dev.rangefence.cli.data;
 
 import dev.rangefence.cli.common.Target;
+import dev.rangefence.control.admin.ImportMarks;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Compression;
 import dev.rangefence.load.Contents;
 import dev.rangefence.load.KeyCensus;
@@ -94,6 +96,11 @@ final class FileLoad implements Load.Filler {
   private Load.Piece pieceOf(List<CheckedFile> some) {
     long size = some.stream().mapToLong(CheckedFile::entries).sum();
     return new Load.Piece(size, Interval.ALL, some.size() == files.size(), partsOf(some));
+  }
+
+  @Override
+  public List<Key> marks() {
+    return own.stream().map(file -> ImportMarks.of(file.digest().sum())).toList();
   }
 
   @Override

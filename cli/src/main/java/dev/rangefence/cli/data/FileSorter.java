@@ -10,6 +10,7 @@ import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.load.Run;
 import dev.rangefence.load.Scratch;
+import dev.rangefence.store.load.Digest;
 import java.io.ByteArrayInputStream;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -62,7 +63,12 @@ final class FileSorter {
    * @param hashed its entries, in a form that no other entries have
    */
   private record Sorted(
-      Run run, int entries, int valueBytes, ByteBuffer hashed, List<ExportEnds.Marks> marks) {}
+      Run run,
+      int entries,
+      int valueBytes,
+      ByteBuffer hashed,
+      Digest digest,
+      List<ExportEnds.Marks> marks) {}
 
   /**
    * @param kept what to keep in the place of a key's value
@@ -113,13 +119,15 @@ final class FileSorter {
     int otherBytes = entries.stream().mapToInt(it -> 2 * Integer.BYTES + it.key().length()).sum();
     ByteBuffer hashed = ByteBuffer.allocate(valueBytes + otherBytes);
     List<Run.Entry> toSort = new ArrayList<>(entries.size());
+    Digest digest = Digest.EMPTY;
     for (Entry entry : entries) {
+      digest = digest.plus(Digest.of(entry.key(), entry.value()));
       hashed.putInt(entry.key().length()).putInt(entry.value().length());
       hashed.put(Raw.array(entry.key())).put(Raw.array(entry.value()));
       toSort.add(new Run.Entry(entry.key(), file, kept.apply(entry.key(), entry.value())));
     }
     Run run = Run.write(toSort, scratch);
-    return new Sorted(run, entries.size(), valueBytes, hashed.flip(), marks);
+    return new Sorted(run, entries.size(), valueBytes, hashed.flip(), digest, marks);
   }
 
   /** One reading of one file. */
@@ -134,6 +142,7 @@ final class FileSorter {
     private final ExportEnds ends = new ExportEnds();
     private final List<Run> runs = new ArrayList<>();
     private final boolean hashed;
+    private Digest digest = Digest.EMPTY;
     private long entries;
     private long valueBytes;
 
@@ -223,6 +232,7 @@ final class FileSorter {
           entries,
           "the %d lines with hash %s".formatted(entries, hex.formatHex(ofEntries.digest())),
           hashed ? hex.formatHex(ofBytes.digest()) : "",
+          digest,
           List.copyOf(runs));
     }
 
@@ -239,6 +249,7 @@ final class FileSorter {
 
     private void note(Sorted sorted) {
       runs.add(sorted.run());
+      digest = digest.plus(sorted.digest());
       entries += sorted.entries();
       valueBytes += sorted.valueBytes();
       progress.add(sorted.entries(), sorted.valueBytes());

@@ -37,10 +37,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * Checks a whole file before it writes any of it. A pipe can be read only once. With no flag it is
- * a {@link Load}. In an open cluster no rule can tell a deleted key from one that never was, so
- * there the user must choose between two kinds of ordinary writes. A line that has a version is
- * written only over that version, so an old export undoes nothing.
+ * Checks a whole file before it writes any of it. With no flag it is a {@link Load}, and with
+ * {@code --overwrite} it makes ordinary writes in an open cluster. A line that has a version is
+ * written only over that version, so an old export undoes nothing. Other lines are written only
+ * once ({@link ImportMark}).
  */
 @Command(
     name = "import",
@@ -59,9 +59,8 @@ public final class ImportCommand extends TargetedCommand {
               + " input. Several files, with no key in two of them, found a cluster side by side.")
   private List<Path> paths;
 
-  @Option(
-      names = "--if-absent",
-      description = "Write into an open cluster, and leave alone the keys that have a value.")
+  /** It is only refused, with the reason. */
+  @Option(names = "--if-absent", hidden = true)
   private boolean ifAbsent;
 
   @Option(
@@ -70,6 +69,13 @@ public final class ImportCommand extends TargetedCommand {
           "Write into an open cluster, and replace values. A line with a version replaces only"
               + " that version.")
   private boolean overwrite;
+
+  @Option(
+      names = "--again",
+      description =
+          "With --overwrite, write lines that were imported before, and so undo later changes and"
+              + " deletes of their keys.")
+  private boolean again;
 
   @Option(
       names = "--timeout",
@@ -99,8 +105,8 @@ public final class ImportCommand extends TargetedCommand {
   private Path scratchFolder;
 
   private @Nullable RangefenceClient client;
+  private final ImportMark mark = new ImportMark();
   private boolean begun;
-  private long leftAlone;
   private long outdated;
   private int firstOutdatedLine;
   private @Nullable String failure;
@@ -117,16 +123,20 @@ public final class ImportCommand extends TargetedCommand {
   @Override
   protected void run() throws IOException {
     target.requireNamed();
-    if (ifAbsent && overwrite) {
-      throw new IllegalArgumentException("give either --if-absent or --overwrite, not both");
+    if (ifAbsent) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "--if-absent would bring back deleted keys, which look like keys that never were. "
+              + NOTHING_WRITTEN
+              + ". Import only the lines that are to be written, with --overwrite");
+    } else if (again && !overwrite) {
+      throw new IllegalArgumentException("--again needs --overwrite");
     }
     Path path = paths.getFirst();
     if (paths.size() > 1 || !share.equals(Share.ALL)) {
       loadSeveral();
     } else if (isRegular(path)) {
       checkAndWrite(input(path));
-    } else if (overwrite) {
-      write(input(path), 0, _ -> true);
     } else {
       checkAndWriteCopyOf(input(path));
     }
@@ -146,7 +156,7 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private void loadSeveral() throws IOException {
-    if (ifAbsent || overwrite) {
+    if (overwrite) {
       throw new IllegalArgumentException(
           "several files and --share only found a cluster. In an open one, run an import for each"
               + " file");
@@ -181,12 +191,19 @@ public final class ImportCommand extends TargetedCommand {
     return client;
   }
 
-  /** For when a pipe's end must be seen before its start is written. */
+  /** A pipe can be read only once. */
   private void checkAndWriteCopyOf(ImportFile pipe) throws IOException {
     Path scratch = Files.createTempFile(scratchFolder(), "rangefence-import-", "");
     try (FileChannel copy = FileChannel.open(scratch, READ, WRITE, DELETE_ON_CLOSE);
         InputStream in = pipe.opener().open()) {
-      in.transferTo(Channels.newOutputStream(copy));
+      if (overwrite) {
+        client(); // The lines are meant for the cluster that is there now.
+      }
+      try {
+        in.transferTo(Channels.newOutputStream(copy));
+      } catch (IOException e) {
+        throw FileFailures.naming(pipe.name(), e);
+      }
       checkAndWrite(
           new ImportFile(
               pipe.name(),
@@ -196,21 +213,28 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private void checkAndWrite(ImportFile input) throws IOException {
-    if (!ifAbsent && !overwrite) {
+    if (!overwrite) {
       load(List.of(input));
       return;
     }
-    long total = input.read(this::conditionOf, NOTHING_WRITTEN);
-    if (write(input, total, input.lastLines(total, NOTHING_WRITTEN)) != total) {
+    long total = input.read(this::check, NOTHING_WRITTEN);
+    Predicate<Entry> lastLines = input.lastLines(total, NOTHING_WRITTEN);
+    mark.set(client(), again);
+    if (write(input, total, lastLines) != total) {
       throw new CommandFailure(Exit.UNKNOWN, input.changed());
     }
+  }
+
+  private void check(Entry entry) {
+    conditionOf(entry);
+    mark.note(entry);
   }
 
   /** Refuses a line whose version could not protect its key. */
   private Condition conditionOf(Entry entry) {
     Version version = entry.version();
     if (version == null) {
-      return overwrite ? Condition.always() : Condition.ifAbsent();
+      return Condition.always();
     }
     String cluster = entry.cluster();
     if (cluster != null && !cluster.equals(clusterId())) {
@@ -218,11 +242,6 @@ public final class ImportCommand extends TargetedCommand {
           ("line %d has a version of the cluster %s, which says nothing of this one's keys. Found"
                   + " a cluster from the file, or %s")
               .formatted(entry.line(), cluster, WITHOUT_VERSIONS));
-    } else if (ifAbsent && !version.isAbsent()) {
-      throw new IllegalArgumentException(
-          ("line %d has a version, so its key is absent only if it has been deleted since. Use"
-                  + " --overwrite for the keys that are unchanged, or %s")
-              .formatted(entry.line(), WITHOUT_VERSIONS));
     }
     return Condition.ifVersion(version);
   }
@@ -239,8 +258,8 @@ public final class ImportCommand extends TargetedCommand {
           Exit.REFUSED,
           "the cluster is open, so applications may have changed or deleted the file's keys. "
               + NOTHING_WRITTEN
-              + ". Add --if-absent to keep the values that it has, or --overwrite to replace them."
-              + " A line with no version then brings back a key that was deleted. To found a"
+              + ". Add --overwrite to write its lines all the same. A line with no version then"
+              + " replaces its key's value, or brings the key back. To found a"
               + " cluster from the file, leave out 'rangefence create', or use 'rangefence cluster"
               + " up --closed'");
     }
@@ -261,7 +280,6 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private long write(ImportFile input, long total, Predicate<Entry> counts) throws IOException {
-    client(); // So that a cluster which is out of reach is a refusal, and no doubt.
     try (Receipts receipts = new Receipts()) {
       long entries = write(input, total, counts, receipts);
       try {
@@ -279,7 +297,6 @@ public final class ImportCommand extends TargetedCommand {
 
   private long write(ImportFile input, long total, Predicate<Entry> counts, Receipts receipts)
       throws IOException {
-    String flagToGoOn = overwrite ? "--overwrite" : "--if-absent";
     Progress progress = new Progress("imported", total);
     try (BulkWriter writer = BulkWriter.of(client())) {
       return input.read(
@@ -312,21 +329,19 @@ public final class ImportCommand extends TargetedCommand {
         throw FileFailures.naming(input.name(), unreadable);
       }
       if (!begun && e.getCause() instanceof RefusedException) {
+        mark.takeBack(client());
         throw new CommandFailure(Exit.REFUSED, failure + ". " + NOTHING_WRITTEN, e);
       }
       throw new CommandFailure(
           Exit.UNKNOWN,
           failure == null
-              ? e.getMessage() + ". Some lines may be in. Go on with " + flagToGoOn
+              ? e.getMessage() + ". Some lines may be in, and their keys may change from now on"
               : failure
-                  + ". All lines before it are in, and some after it may be. Go on from there with "
-                  + flagToGoOn,
+                  + ". All lines before it are in, and some after it may be. Go on with a file of"
+                  + " the lines from there on",
           e);
     } finally {
       progress.report();
-      if (leftAlone > 0) {
-        System.err.println("left alone " + leftAlone + " keys that had a value");
-      }
     }
   }
 
@@ -336,7 +351,6 @@ public final class ImportCommand extends TargetedCommand {
         progress.add(entry.value().length());
         receipts.note(entry, done.version());
       }
-      case WriteOutcome.Conflict _ when entry.version() == null -> leftAlone++;
       case WriteOutcome.Conflict _ -> {
         firstOutdatedLine = outdated == 0 ? entry.line() : firstOutdatedLine;
         outdated++;

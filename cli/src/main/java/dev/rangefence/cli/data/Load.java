@@ -105,6 +105,11 @@ public final class Load {
           .toList();
     }
 
+    /** The hidden keys that are to say that this share's files are in. */
+    default List<Key> marks() {
+      return List.of();
+    }
+
     /** Runs once every share's pieces are in. If it fails, the cluster stays closed. */
     default void checkWhole(Load load) throws IOException {
       // A piece that has positions of its own has been compared with all that is there.
@@ -131,11 +136,13 @@ public final class Load {
   private Load(Target target, Duration timeout, Plan plan, Progress progress) {
     this.client = client(target, timeout, plan.compression());
     Loader plain = new Loader(target.admin(), client, plan.source(), plan.pieces());
-    // A load that release 0.4 has begun goes on as it began, since such a run may still wake up.
-    this.direct =
-        DirectLoad.into(target, timeout, plan.share())
-            .filter(_ -> !insist(plain::isBegun))
-            .orElse(null);
+    DirectLoad storage = DirectLoad.into(target, timeout, plan.share()).orElse(null);
+    if (storage != null && insist(plain::isBegun)) {
+      // An earlier release began it through the cache servers, and such a run may still wake up.
+      storage.end().join();
+      storage = null;
+    }
+    this.direct = storage;
     this.loader =
         direct == null
             ? plain
@@ -175,6 +182,7 @@ public final class Load {
       throw unfinished(target, e);
     }
     try {
+      load.mark(filler.marks());
       load.fill(filler);
       progress.finish();
       return load.openIfWhole(filler);
@@ -182,6 +190,12 @@ public final class Load {
       throw explained;
     } catch (IOException | RuntimeException e) {
       throw unfinished(target, e);
+    }
+  }
+
+  private void mark(List<Key> marks) {
+    try (BulkWriter writer = BulkWriter.ofLoader(client)) {
+      marks.forEach(mark -> writer.put(mark, Bytes.EMPTY, Condition.ifAbsent(), _ -> {}));
     }
   }
 
@@ -438,6 +452,7 @@ public final class Load {
 
   private static RangefenceClient client(Target target, Duration timeout, boolean compression) {
     Owners.await(target.admin(), timeout); // A new cluster has no cache server for a moment.
-    return target.client(timeout, it -> it.name(Loading.CLIENT_NAME).compression(compression));
+    String name = target.admin().loaderName().join();
+    return target.client(timeout, it -> it.name(name).compression(compression));
   }
 }

@@ -1,5 +1,6 @@
 package dev.rangefence.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,7 +17,6 @@ import dev.rangefence.core.link.Role;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** An import into an open cluster, beside applications that write. */
@@ -51,29 +50,55 @@ class OvertakenImportIT {
     Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("fay"));
     cli.ok("delete", "fay");
 
-    cli.run("import", file)
-        .fails(3, "is open", "--if-absent", "--overwrite", "Nothing was written");
+    cli.run("import", file).fails(3, "is open", "--overwrite", "Nothing was written");
     cli.run("get", "fay").exits(1);
   }
 
   @Test
-  void aPipeWithABadLineDoesNotSayThatNothingChanged() {
-    byte[] lines = (GRANT.formatted("gus") + "nonsense").getBytes(StandardCharsets.UTF_8);
+  void aPipeWithABadLineWritesNothing() {
+    byte[] lines = (GRANT.formatted("gus") + "nonsense").getBytes(UTF_8);
 
-    cli.reading(lines).run("import", "--overwrite").fails(4, "line 2", "lines before that are in");
-    assertThat(cli.ok("get", "gus").out()).isEqualTo("editor");
+    cli.reading(lines).run("import", "--overwrite").fails(2, "line 2", "Nothing was written");
+
+    cli.run("get", "gus").exits(1);
   }
 
   @Test
-  void ifAbsentKeepsAValueFromBetweenTheCheckOfAFileAndItsFirstWrite(@TempDir Path folder)
-      throws Exception {
-    String lines = GRANT.formatted("ada") + GRANT.formatted("bob") + GRANT.formatted("cy");
-    Path file = Files.writeString(folder.resolve("grants"), lines);
+  void aSecondRunIsRefusedInAnyOrderAndByAnyWayUnlessItIsMeant(@TempDir Path folder)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("grants"), GRANT.formatted("ada") + GRANT.formatted("bob"));
+    byte[] turned = (GRANT.formatted("bob") + GRANT.formatted("ada")).getBytes(UTF_8);
+    cli.ok("import", file, "--overwrite");
+    cli.ok("delete", "ada");
+    cli.ok("put", "bob", "revoked");
 
-    importOvertaken(file, () -> cli.ok("put", "bob", "revoked"));
+    cli.run("import", file, "--overwrite").fails(3, "before", "Nothing was written", "--again");
+    cli.reading(turned).run("import", "--overwrite").fails(3, "before");
 
+    cli.run("get", "ada").exits(1);
     assertThat(cli.ok("get", "bob").out()).isEqualTo("revoked");
-    assertThat(cli.ok("get", "cy").out()).isEqualTo("editor");
+    cli.ok("import", file, "--overwrite", "--again");
+    assertThat(cli.ok("get", "ada").out()).isEqualTo("editor");
+  }
+
+  @Test
+  void ofTwoRunsAtOnceOnlyOneWrites(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("cy"));
+    Runnable otherRun =
+        () -> {
+          cli.ok("import", file, "--overwrite");
+          cli.ok("delete", "cy");
+        };
+
+    try (RangefenceClient client = CLUSTER.newClient()) {
+      assertThatThrownBy(
+              () -> run(beforeFirstWrite(client, otherRun), "--overwrite", file.toString()))
+          .hasMessageContaining("before");
+    }
+
+    cli.run("get", "cy").exits(1);
   }
 
   @Test
@@ -87,7 +112,7 @@ class OvertakenImportIT {
     Files.writeString(
         file, Files.readString(file).replace(edit.formatted("editor"), edit.formatted("viewer")));
 
-    cli.run("import", file, "--if-absent").fails(2, "has a version", "Nothing was written");
+    cli.run("import", file, "--if-absent").fails(3, "deleted keys", "Nothing was written");
     cli.run("import", file, "--overwrite").fails(1, "left out 2 of the lines");
     cli.reading(Files.readAllBytes(file)).run("import", "--overwrite").fails(1, "left out");
 
@@ -104,7 +129,7 @@ class OvertakenImportIT {
         "{\"key\": \"twin\", \"value\": \"editor\", \"version\": %s, \"cluster\": \"other\"}"
             .formatted(cli.ok("get", "twin", "--json").json().get("version"));
 
-    cli.reading(line.getBytes(StandardCharsets.UTF_8))
+    cli.reading(line.getBytes(UTF_8))
         .run("import", "--overwrite", "--partial")
         .fails(2, "of the cluster other");
 
@@ -112,14 +137,12 @@ class OvertakenImportIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a line with no version does not say which deletes came after it",
-      withExceptions = AssertionError.class)
-  void aLineWithNoVersionUndoesNoDelete(@TempDir Path folder) throws Exception {
+  void ifAbsentUndoesNoDelete(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("jo"));
     cli.ok("put", "jo", "editor");
+    cli.ok("delete", "jo");
 
-    importOvertaken(file, () -> cli.ok("delete", "jo"));
+    cli.run("import", file, "--if-absent").fails(3, "deleted keys", "Nothing was written");
 
     cli.run("get", "jo").exits(1);
   }
@@ -162,16 +185,9 @@ class OvertakenImportIT {
             return method.invoke(client, arguments);
           };
 
-      run(proxy(calls), "--if-absent", file.toString());
+      run(proxy(calls), "--overwrite", file.toString());
 
       assertThat(client.get(Key.of("lee")).value().toUtf8()).isEqualTo("revoked");
-    }
-  }
-
-  private static void importOvertaken(Path file, Runnable revocation) throws Exception {
-    try (RangefenceClient client =
-        CLUSTER.clientBuilder().writeTimeout(Duration.ofMinutes(1)).build()) {
-      run(beforeFirstWrite(client, revocation), "--if-absent", file.toString());
     }
   }
 

@@ -62,6 +62,11 @@ public final class MemoryStorage implements Store.Opener {
     floor = highest;
   }
 
+  /** Forgets a key, as a storage group that is given up does. */
+  public synchronized void lose(Key key) {
+    rows.remove(key);
+  }
+
   public synchronized Stored peek(Key key) {
     Row row = rows.get(key);
     return row == null || row.value() == null

@@ -411,7 +411,7 @@ public final class Controller {
       return new NotYet(waitingFor, false);
     }
     return agrees
-        ? new AdminMessage.Done()
+        ? requireNonNull(leader).verdictOnFounding()
         : new Refused(
             "there is a cluster already, which is " + (word.closed() ? "open" : "closed"));
   }

@@ -24,6 +24,7 @@ import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
+import dev.rangefence.store.load.StorageLoad;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -79,6 +80,7 @@ public final class ControllerNode implements RunningNode {
                 loop)
             .join();
     nodes.follow(controller::witnessState);
+    nodes.endLoadsWith(() -> StorageLoad.end(host.network(), loop, voters()));
     nodes.exchangeWith(controller::exchangeLog, controller::ancestry);
     this.placement =
         placementSettings == null
@@ -99,12 +101,16 @@ public final class ControllerNode implements RunningNode {
     controller.checkReleasesWith(() -> outdatedNodes(host.network(), nodes));
   }
 
+  private List<Address> voters() {
+    return controller.voters().stream().map(Member::address).toList();
+  }
+
   private CompletableFuture<List<String>> outdatedNodes(Network network, StorageNodeSurvey survey) {
     if (controller.witnessState().cluster() == null) {
       return ReleaseCheck.outdated(
           network, loop, ReleaseCheck.foundersOf(controller.voters(), survey.newcomers()));
     }
-    List<Address> voters = controller.voters().stream().map(Member::address).toList();
+    List<Address> voters = voters();
     StorageAdmin admin = new StorageAdmin(network, loop, voters);
     return (placement == null ? completedFuture(StorageOverview.EMPTY) : admin.overview())
         .whenComplete((_, _) -> admin.close())

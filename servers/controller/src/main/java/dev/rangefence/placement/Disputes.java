@@ -328,7 +328,7 @@ final class Disputes {
 
   /** A recovery's order to start a tablet empty may have arrived after its disks were back. */
   private CompletableFuture<Boolean> isKept(TabletRoute stray) {
-    return Inventory.mayBeAdopted(stray)
+    return stray.mayBeAdopted()
         ? leader
             .order(stray.group(), new Order.GiveBack(stray))
             .exceptionally(_ -> null)

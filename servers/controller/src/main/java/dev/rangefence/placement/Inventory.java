@@ -1,5 +1,7 @@
 package dev.rangefence.placement;
 
+import static dev.rangefence.store.directory.TabletRoute.GENERATION_LEAP;
+
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.placement.Step.Send;
@@ -23,9 +25,6 @@ import java.util.stream.Stream;
  * but no move begins while the directory is rebuilt, and one that is under way shows on both sides.
  */
 final class Inventory {
-  /** Puts a tablet that starts afresh above every copy on disks that have not been heard. */
-  private static final long GENERATION_LEAP = 1L << 32;
-
   private final List<Holding> all;
   private final IntervalMap<Holding> owners = new IntervalMap<>();
   private final SortedSet<Integer> rivals = new TreeSet<>();
@@ -84,11 +83,6 @@ final class Inventory {
     return later.contains(rival);
   }
 
-  /** Whether a recovery may have started the tablet empty. */
-  static boolean mayBeAdopted(TabletRoute tablet) {
-    return tablet.generation() >= GENERATION_LEAP;
-  }
-
   /** Drops the copies that a move left behind, and those that nobody will finish. */
   List<Send> cleanUp() {
     return all.stream()
@@ -103,15 +97,19 @@ final class Inventory {
     return owners.gaps(Interval.ALL);
   }
 
-  /** Gives every unowned position to the group that still has its records, or else to an heir. */
-  List<Send> adoptions(int heir) {
-    long generation =
-        GENERATION_LEAP
-            + Stream.concat(
-                    all.stream().map(Holding::route), forwards.routes(Interval.ALL).stream())
-                .mapToLong(TabletRoute::generation)
-                .max()
-                .orElse(0);
+  /**
+   * Gives every unowned position to the group that still has its records, or else to an heir.
+   *
+   * @param nextGroup rises with each recovery. So the tablets' generation does too, though every
+   *     tablet that an earlier recovery started may be among those that are lost now.
+   */
+  List<Send> adoptions(int heir, int nextGroup) {
+    long highest =
+        Stream.concat(all.stream().map(Holding::route), forwards.routes(Interval.ALL).stream())
+            .mapToLong(TabletRoute::generation)
+            .max()
+            .orElse(0);
+    long generation = GENERATION_LEAP + Math.max(highest, nextGroup * GENERATION_LEAP);
     IntervalMap<Integer> heirs = new IntervalMap<>();
     List<TabletRoute> routes = new ArrayList<>();
     List<TabletRoute> sent =

@@ -12,7 +12,8 @@ import java.util.Set;
 
 /**
  * Examines the replicas of groups that have no keys in the plan, and no leader to say if that is
- * true (G18). One that has acknowledged more than the plan knows of starts a dispute.
+ * true (G18). One that has acknowledged more than the plan knows of starts a dispute, and so does a
+ * witness that has seen more. The plan takes a witness's point, so the replicas would then pass.
  *
  * <p>The plan's point lags, so a crash just after a group gave its last tablet away can look the
  * same. The dispute therefore ends once the group has a leader that agrees with the directory.
@@ -29,6 +30,9 @@ final class KeylessGroups {
   private final Plan plan;
   private final Set<Question> recent = new HashSet<>();
 
+  /** The groups whose points witnesses have raised since they last had keys or a leader. */
+  private final Set<Integer> witnessed = new HashSet<>();
+
   KeylessGroups(PlacementLeader leader, Loop loop) {
     this.leader = leader;
     this.loop = loop;
@@ -36,7 +40,17 @@ final class KeylessGroups {
     this.plan = reports.plan;
   }
 
+  /** Call it before the plan takes the points. */
+  void hear(List<GroupPoint> points) {
+    points.stream().filter(this::isUnexplained).forEach(point -> witnessed.add(point.group()));
+  }
+
+  private boolean isUnexplained(GroupPoint point) {
+    return point.index() > 0 && plan.groups.containsKey(point.group()) && isNews(point);
+  }
+
   void review() {
+    witnessed.removeIf(this::isExplained);
     for (GroupPlan group : List.copyOf(plan.groups.values())) {
       int id = group.id();
       Lead lead = reports.lead(group);
@@ -44,12 +58,19 @@ final class KeylessGroups {
         if (lead != null && lead.tablets().strays(id, plan.directory).isEmpty()) {
           leader.decide(plan.toggleSuspicion(id));
         }
+      } else if (witnessed.contains(id) && isKeyless(id)) {
+        leader.decide(plan.toggleSuspicion(id));
       } else if (isKeyless(id)) {
         reports.holders().getOrDefault(id, List.of()).stream()
             .filter(node -> reports.hasTakenPart(node, id))
             .forEach(node -> ask(new Question(node, id)));
       }
     }
+  }
+
+  private boolean isExplained(int id) {
+    GroupPlan group = plan.groups.get(id);
+    return group == null || plan.routesTo(id) || reports.lead(group) != null;
   }
 
   private boolean isKeyless(int id) {

@@ -169,6 +169,7 @@ public final class Placement implements AutoCloseable {
       return completedFuture(notLeader());
     } else if (request instanceof Points points && WITNESS_ROLES.contains(caller.role())) {
       leader.disputes.hear(caller, points.points());
+      leader.keylessGroups.hear(points.points());
       return leader.witnesses.hear(caller.name(), points);
     } else if (request instanceof Report(NodeReport report)) {
       return duties(leader, caller, report, OptionalLong.empty());

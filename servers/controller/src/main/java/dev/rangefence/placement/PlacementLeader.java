@@ -62,7 +62,7 @@ final class PlacementLeader {
   final WitnessRequests witnesses;
   final Reconciler reconciler;
   final Disputes disputes;
-  private final KeylessGroups keylessGroups;
+  final KeylessGroups keylessGroups;
   private final Plan plan;
   private final Replica<Decision, Boolean> replica;
   private final Loop loop;

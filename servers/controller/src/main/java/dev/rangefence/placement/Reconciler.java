@@ -201,7 +201,7 @@ final class Reconciler {
 
   /** A tablet that was started empty stays only if the recovery ends under the operator's word. */
   private boolean mayRestOnALapsedWord(TabletRoute tablet) {
-    return Inventory.mayBeAdopted(tablet)
+    return tablet.mayBeAdopted()
         && givenUp.stream().noneMatch(it -> it.contains(tablet.bounds()))
         && reports.plannedLeads().stream()
             .flatMap(lead -> lead.owned().stream())
@@ -279,7 +279,7 @@ final class Reconciler {
       doubts = List.of("no storage group is left: create the cluster anew, and restore a backup");
       return completedFuture(null);
     }
-    return send(inventory.adoptions(heir.get()));
+    return send(inventory.adoptions(heir.get(), nextGroup()));
   }
 
   /**

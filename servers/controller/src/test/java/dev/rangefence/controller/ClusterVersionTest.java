@@ -2,24 +2,22 @@ package dev.rangefence.controller;
 
 import static dev.rangefence.core.link.ClusterVersion.CURRENT;
 import static dev.rangefence.core.link.ClusterVersion.V0_3;
+import static dev.rangefence.core.link.ClusterVersion.V0_5;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.About;
 import dev.rangefence.raft.Member;
 import dev.rangefence.store.MemoryStorage;
-import dev.rangefence.store.Store;
-import dev.rangefence.store.Write;
 import dev.rangefence.testkit.SimProcess;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster uses new formats only once every node knows them (I10). */
 class ClusterVersionTest extends Story {
@@ -58,7 +56,7 @@ class ClusterVersionTest extends Story {
   @Test
   void itRisesOnlyWhenTheUpgradeIsFinished() {
     rebuildTheControllers();
-    assertThat(heard()).containsOnly(V0_3);
+    assertThat(heard()).containsOnly(V0_5);
 
     cluster.await(cluster.admin.finishUpgrade());
     cluster.runFor(seconds(0.1));
@@ -76,7 +74,7 @@ class ClusterVersionTest extends Story {
 
     assertThatThrownBy(() -> cluster.await(cluster.admin.finishUpgrade()))
         .hasMessageContaining("storage-2 does not answer");
-    assertThat(cluster.await(cluster.admin.clusterVersion())).isEqualTo(V0_3);
+    assertThat(cluster.await(cluster.admin.clusterVersion())).isEqualTo(V0_5);
   }
 
   @Test
@@ -87,14 +85,24 @@ class ClusterVersionTest extends Story {
   }
 
   @Test
-  void aRecoveryRaisesItToTheVersionThatFrontedTablesProve() {
-    Version version = Version.of(cluster.storage.guard(Fronted.RESERVATION.position()), 1);
-    Store store = cluster.storage.open(a.process.loop());
-    cluster.await(
-        a.process.call(() -> store.write(Write.of(Fronted.RESERVATION, version, Bytes.EMPTY))));
-    rebuildTheControllers();
+  void aRecoveryKeepsThatOfTheFounding() {
+    loseTheControllers();
 
-    assertThat(cluster.await(cluster.admin.clusterVersion())).isEqualTo(ClusterVersion.V0_4);
+    assertThat(heard()).containsOnly(CURRENT);
+    assertThat(restart(a, V0_5).agent.self()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveryNeitherFinishesAnUpgradeNorUndoesOne(boolean finished) {
+    rebuildTheControllers();
+    if (finished) {
+      cluster.await(cluster.admin.finishUpgrade());
+    }
+
+    loseTheControllers();
+
+    assertThat(heard()).containsOnly(finished ? CURRENT : V0_5);
   }
 
   private Owner restart(Owner owner, ClusterVersion release) {
@@ -107,6 +115,7 @@ class ClusterVersionTest extends Story {
 
   /** They then know as little as those of an upgraded cluster. */
   private void rebuildTheControllers() {
+    eraseTheCharter();
     restore(0);
     List.of(a, b, c).forEach(owner -> restart(owner, CURRENT));
     cluster.await(cluster.admin.recover());

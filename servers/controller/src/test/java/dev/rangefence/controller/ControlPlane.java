@@ -8,6 +8,7 @@ import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
@@ -158,6 +159,11 @@ final class ControlPlane {
     everyOwner.removeIf(old -> old.process.crashed());
     everyOwner.add(owner);
     return owner;
+  }
+
+  /** Takes keys out of storage behind the cluster's back, as a loss does. */
+  void erase(List<Key> keys) {
+    keys.forEach(storage::lose);
   }
 
   FakeGroup group() {

@@ -1,7 +1,6 @@
 package dev.rangefence.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
@@ -35,16 +34,8 @@ class FrontedPrefixTest extends Story {
     assertThatANewServerHears();
   }
 
-  @Test
-  void itIsRefusedWhileAServerOfTheLastReleaseMayRun() {
-    rebuildTheControllers();
-
-    assertThatThrownBy(() -> cluster.await(cluster.admin.reserveFronted()))
-        .hasMessageContaining("upgrade is not finished");
-    assertThat(a.fronts).isFalse();
-  }
-
   private void rebuildTheControllers() {
+    eraseTheCharter();
     restore(0);
     cluster.await(cluster.admin.recover());
     cluster.settle(seconds(10));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.admin.AdminMessage.Loss;
+import dev.rangefence.controller.leader.Charter;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
@@ -65,6 +66,22 @@ class HistoryTest {
     assertThat(acceptLoss()).isEqualTo(1);
     cluster.settle(seconds(3));
     assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
+  void whatAnAcceptedLossTookOfTheCharterOutlivesTheControllersAllTheSame() {
+    start(1);
+    cluster.await(cluster.admin.setSharder(false));
+    assertThat(commit(owner)).isTrue();
+    database.rollBack(1);
+    cluster.erase(Charter.COPIES);
+    cluster.runFor(seconds(1));
+    assertThat(acceptLoss()).isPositive();
+
+    loseControllersAndServers(() -> {});
+    cluster.await(cluster.admin.recover());
+
+    assertThat(cluster.status().sharderOn()).isFalse();
   }
 
   @Test

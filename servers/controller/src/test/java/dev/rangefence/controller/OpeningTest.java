@@ -129,6 +129,7 @@ class OpeningTest extends Story {
     closed = false;
     open(disk, settings());
     banner(half ? bannersOf(3) : List.of(), Bytes.utf8("unfinished"));
+    eraseTheCharter();
 
     loseTheControllers();
 
@@ -140,6 +141,7 @@ class OpeningTest extends Story {
     banner(Loading.BANNERS, SOURCE);
     banner(Loading.BANNERS.subList(0, 1), Loading.OPENED);
     cluster.await(cluster.admin.open());
+    eraseTheCharter();
 
     loseTheControllers();
 
@@ -150,7 +152,10 @@ class OpeningTest extends Story {
   void controllersFromACopyOfJustBeforeTheOpeningGrantNothingUntilTheyKnowOfIt() {
     cluster.runFor(seconds(3));
     long copy = cluster.group().end().index();
-    open();
+    cutControllersFromStorage(); // Or their new stake would halt the copy.
+    banner(Loading.BANNERS, Loading.OPENED);
+    cluster.admin.withTimeout(seconds(1)).open();
+    cluster.runFor(seconds(1));
     restore(copy);
     CompletableFuture<Void> storageAnswers = new CompletableFuture<>();
     cluster
@@ -171,20 +176,41 @@ class OpeningTest extends Story {
     assertThat(openness()).containsOnly(OPEN);
   }
 
+  @Test
+  void recoveredControllersKeepItOpenThoughEveryBannerHasGoneBack() {
+    open();
+    banner(Loading.BANNERS, SOURCE);
+
+    loseTheControllers();
+
+    assertThat(openness()).containsOnly(OPEN);
+  }
+
+  @Test
+  void recoveredControllersKeepItOpenThoughEveryBannerIsGone() {
+    open();
+    cluster.erase(Loading.BANNERS);
+
+    loseTheControllers();
+
+    assertThat(openness()).containsOnly(OPEN);
+  }
+
+  @Test
+  void aCopyFromBeforeTheOpeningIsRecoveredOpen() {
+    long copy = cluster.group().end().index();
+    open();
+    cluster.erase(Loading.BANNERS);
+
+    restore(copy);
+    cluster.await(cluster.admin.recover());
+
+    assertThat(cluster.await(cluster.admin.isClosed())).isFalse();
+  }
+
   private void open() {
     banner(Loading.BANNERS, Loading.OPENED);
     cluster.await(cluster.admin.open());
-  }
-
-  /** The servers restart too, so that they know only what the new controllers tell them. */
-  private void loseTheControllers() {
-    restore(0);
-    for (Owner owner : List.of(a, b, c)) {
-      owner.process.crash();
-      cluster.startOwner(owner.name());
-    }
-    cluster.await(cluster.admin.recover());
-    cluster.settle(seconds(10));
   }
 
   private List<Openness> openness() {

@@ -1,6 +1,7 @@
 package dev.rangefence.controller;
 
 import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.controller.leader.Charter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -68,10 +69,26 @@ abstract class Story {
     names.forEach(cluster::startController);
   }
 
+  /** Leaves storage as release 0.5.0 does. Restart the controllers next, or they store it again. */
+  void eraseTheCharter() {
+    cluster.erase(Charter.COPIES);
+  }
+
+  /** The servers restart too, so that they know only what the new controllers tell them. */
+  void loseTheControllers() {
+    restore(0);
+    for (Owner owner : List.copyOf(cluster.owners.values())) {
+      owner.process.crash();
+      cluster.startOwner(owner.name());
+    }
+    cluster.await(cluster.admin.recover());
+    cluster.settle(seconds(10));
+  }
+
   /** Restarts all controllers, once a snapshot has replaced all that their log has now. */
   void restartFromASnapshot() {
     for (int i = 0; i < 200; i++) {
-      cluster.await(cluster.admin.setSharder(true));
+      cluster.await(cluster.admin.takeFloor());
     }
     killControllers();
     List.copyOf(cluster.controllers.keySet()).forEach(cluster::startController);

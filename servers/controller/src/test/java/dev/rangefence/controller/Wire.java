@@ -97,7 +97,9 @@ final class Wire extends ForwardingStore {
 
   @Override
   public CompletableFuture<Stored> read(Key key) {
-    return super.read(key).thenCombine(keysAnswer, (stored, _) -> stored);
+    return silent.contains(tablets.groupAt(key.position()))
+        ? read(key.position(), () -> super.read(key))
+        : super.read(key).thenCombine(keysAnswer, (stored, _) -> stored);
   }
 
   @Override

@@ -116,7 +116,12 @@ class WitnessTest extends Story {
     cluster.runFor(seconds(2.5));
     cluster.world.wires().release(c.name(), "controller-*");
     cluster.world.wires().holdAt(c.name(), "controller-*", LeaseMessage.Renew.class::isInstance);
-    cluster.runUntil(() -> c.agent.lease().nanosLeft() > seconds(1.4).toNanos(), seconds(2));
+    CompletableFuture<Void> welcomed = new CompletableFuture<>();
+    cluster
+        .world
+        .wires()
+        .onNext(LeaseMessage.Welcome.class::isInstance, () -> welcomed.complete(null));
+    cluster.runUntil(welcomed::isDone, seconds(2));
     cluster.world.wires().hold(c.name(), "controller-*");
 
     cluster.runFor(seconds(5));

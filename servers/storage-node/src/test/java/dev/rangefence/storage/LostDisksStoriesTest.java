@@ -7,17 +7,21 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.raft.fake.FakeGroup;
 import dev.rangefence.storage.group.Group;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Stored;
 import dev.rangefence.store.backup.ClusterView;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletRoute;
+import dev.rangefence.store.load.LoadMessage;
+import dev.rangefence.store.load.StorageLoad;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
@@ -80,6 +84,48 @@ final class LostDisksStoriesTest {
     members.forEach(storage::start);
     storage.settle();
     assertWholeWith(KEY, Version.of(token, 1));
+  }
+
+  @Test
+  void aTabletThatWasGivenUpTakesNoLoadersKeys() {
+    storage.lastToken = LoadMessage.LAST_TOKEN; // As in a cluster that was founded closed.
+    storage.own();
+    SimProcess loader = world.process("loader", Role.CLIENT);
+    StorageLoad load =
+        new StorageLoad(loader, loader.loop(), storage.admin::overview, Duration.ofMinutes(2));
+    world.await(load.end());
+    restartWithout(membersOf(tablet.group()), Map.of());
+    giveUp(true);
+    storage.own();
+
+    assertThat(world.await(load.put(List.of(new Change(KEY, KEY.bytes()))))).isFalse();
+    assertThat(storage.read(KEY)).isEqualTo(Stored.ABSENT);
+  }
+
+  @Test
+  void aTabletThatIsGivenUpTwiceGetsANewerRouteEachTime(@TempDir Path folder) {
+    storage = new SimStorage(5, folder);
+    world = storage.world;
+    storage.initialNodes = 9;
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    IntStream.rangeClosed(1, 9).forEach(i -> storage.start("storage-" + i));
+    storage.settle();
+
+    for (int loss = 0; loss < 2; loss++) {
+      TabletRoute lost = storage.tabletOf(KEY);
+      storage.overview().groups().stream()
+          .filter(group -> group.id() == lost.group())
+          .forEach(group -> group.members().forEach(storage::crash));
+      SimStorage.CONTROLLERS.forEach(storage::crash);
+      storage.raft.group("placement").rollBack(0);
+      storage.storageIsNew = false;
+      SimStorage.CONTROLLERS.forEach(storage::start);
+      world.runFor(Duration.ofSeconds(10));
+      world.await(storage.admin.reconcile(look().unowned(), true));
+      world.runFor(Duration.ofSeconds(5)); // A recovery serves nothing for longer than this.
+
+      assertThat(storage.tabletOf(KEY).generation()).isGreaterThan(lost.generation());
+    }
   }
 
   @Test

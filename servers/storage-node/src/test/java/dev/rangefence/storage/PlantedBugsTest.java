@@ -34,6 +34,7 @@ final class PlantedBugsTest {
             case "a rollback, and ended groups" -> stories.stopForEndedGroups();
             case "a rollback, and known groups" -> stories.startKnownGroupsFirst();
             case "a rollback, and a keyless group" -> stories.returnAloneToAKeylessGroup();
+            case "a rollback, and a witness first" -> stories.returnToAKeylessGroupAfterAWitness();
             case "a rollback, and no end" -> stories.returnToAGroupWithoutAnEnd(false);
             case "a rollback, and two copies" -> stories.relabelWithAnOlderGroupOfTheNewerHistory();
             default -> stories.returnLate();
@@ -88,6 +89,7 @@ final class PlantedBugsTest {
     "HandOvers, awaitsFormerOwner, false, 'a rollback, and a long silence', the dispute",
     "HandOvers, isProven, true, 'a rollback, and known groups', to raise a throwable",
     "KeylessGroups, isNews, false, 'a rollback, and a keyless group', the dispute",
+    "KeylessGroups, isUnexplained, false, 'a rollback, and a witness first', the dispute",
     "Disputes, isWaived, true, 'a rollback, and no end', the dispute",
     "Disputes, isWaived, true, 'a rollback, and ended groups', the dispute"
   })

@@ -484,6 +484,26 @@ final class RollbackStoriesTest {
     returnAloneToAKeylessGroup();
   }
 
+  @Test
+  void soItDoesThoughARunningCacheServerHasToldThePlanOfThatGroupsWrites() {
+    returnToAKeylessGroupAfterAWitness();
+  }
+
+  void returnToAKeylessGroupAfterAWitness() {
+    growPastASnapshotOfTheEmptyGroups(28);
+    storage.restartCache();
+    KEYS.stream()
+        .filter(key -> storage.tabletOf(key).group() > 3)
+        .forEach(key -> storage.write(key, Version.of(token, 3), key.bytes()));
+    putDisksBack();
+    start(OLD);
+
+    storage.start("storage-4");
+    storage.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(storage.disputed).as("the dispute").isTrue();
+  }
+
   void returnAloneToAKeylessGroup() {
     growPastASnapshotOfTheEmptyGroups(28);
     goBack();

@@ -30,6 +30,7 @@ import dev.rangefence.storage.group.GroupContext;
 import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.load.StorageLoad;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -332,6 +333,7 @@ final class SimCluster {
             controllerSettings,
             new CompositeMeterRegistry());
     survey.follow(controller::witnessState);
+    survey.endLoadsWith(() -> StorageLoad.end(process, process.loop(), controllerAddresses()));
     runningControllers.put(process.name(), controller);
     runningPlacements.put(
         process.name(),

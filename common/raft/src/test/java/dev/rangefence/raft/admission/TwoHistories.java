@@ -37,16 +37,32 @@ final class TwoHistories extends HandPlayedGroup {
 
   void play() {
     begin();
-    Moment abandoned = random.nextInt(3) == 0 ? goBackWithMemory(Duration.ofMinutes(1)) : goBack();
+    Moment abandoned = random.nextInt(3) == 0 ? goBackWithMemory(() -> stepWall(60)) : goBack();
     goOn(random.nextInt(2));
     returnTo(abandoned);
   }
 
   void playWithAYoungSnapshotOfMemory() {
+    playWithMemory(() -> stepWall(10));
+  }
+
+  void playWithAYoungSnapshotThatLooksLikeAPause() {
+    playWithMemory(() -> {
+      process.pause();
+      world.runFor(Duration.ofSeconds(10));
+      process.resume();
+    });
+  }
+
+  private void playWithMemory(Runnable ageing) {
     begin();
-    Moment abandoned = goBackWithMemory(Duration.ofSeconds(10));
+    Moment abandoned = goBackWithMemory(ageing);
     goOn(0);
     returnTo(abandoned);
+  }
+
+  private void stepWall(int seconds) {
+    process.clock().stepWall(Duration.ofSeconds(seconds));
   }
 
   /** The snapshot is of running machines, so no leap lies between it and the writes that follow. */
@@ -114,12 +130,12 @@ final class TwoHistories extends HandPlayedGroup {
   }
 
   /** Admission hears nothing of the abandoned writes, so it is as the snapshot had it. */
-  private Moment goBackWithMemory(Duration age) {
+  private Moment goBackWithMemory(Runnable ageing) {
     Moment snapshot = now();
     goOn(0);
     Moment abandoned = now();
     restore(snapshot, nodes);
-    process.clock().stepWall(age);
+    ageing.run();
     settle();
     // Followers give up on a leader that is silent.
     nodes.stream()

@@ -26,11 +26,18 @@ public class TwoHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a short standstill passes for a pause, so both histories have one term",
-      withExceptions = AssertionError.class)
   void theLaterHistoryIsKeptIfTheSnapshotHeldMemoryAndWasOnlySecondsOld() {
     assertThat(failures("young", TwoHistories::playWithAYoungSnapshotOfMemory)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a short standstill of both clocks passes for a pause, so both histories have one term",
+      withExceptions = AssertionError.class)
+  void soItIsIfBothClocksWereSetForwardAlike() {
+    assertThat(failures("alike", TwoHistories::playWithAYoungSnapshotThatLooksLikeAPause))
+        .isEmpty();
   }
 
   @Test

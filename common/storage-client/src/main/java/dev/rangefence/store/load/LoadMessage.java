@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** What a loader asks of a storage group's leader while the cluster is closed (I11). */
 public sealed interface LoadMessage {
   Protocol<LoadMessage> PROTOCOL =
-      Protocol.of("load", 1, LoadMessage.class, Role.CLIENT).servedBy(Role.STORAGE);
+      Protocol.of("load", 1, LoadMessage.class, Role.CLIENT, Role.CONTROLLER)
+          .servedBy(Role.STORAGE);
 
   /**
    * No loaded version has a higher token, and every owner in a cluster that was founded closed has.
@@ -31,8 +32,7 @@ public sealed interface LoadMessage {
   /**
    * The group must have the tablet at {@code position}, where the step begins.
    *
-   * @param cluster the one that the loader found closed. One that gives up a tablet starts it anew,
-   *     with no end, but takes a new id (G16), which a loader's links may follow
+   * @param cluster the one that the loader found closed. A loader's links may follow a successor
    */
   @Tag(0)
   record ToGroup(@Nullable ClusterId cluster, int group, long position, Step step)

@@ -13,6 +13,7 @@ import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.StorageOverview;
@@ -132,6 +133,17 @@ public final class StorageLoad {
   /** Once this succeeds, no {@link #put} of any loader has an effect any more. */
   public CompletableFuture<Void> end() {
     return end(new IntervalMap<>());
+  }
+
+  /** Like {@link #end()}, over links of its own. Call it on {@code loop}. */
+  public static CompletableFuture<Void> end(Network network, Loop loop, List<Address> controllers) {
+    StorageAdmin admin = new StorageAdmin(network, loop, controllers);
+    StorageLoad load = new StorageLoad(network, loop, admin::overview, CALL_TIMEOUT);
+    return load.end()
+        .whenComplete((_, _) -> {
+          admin.close();
+          load.caller.close();
+        });
   }
 
   private CompletableFuture<Void> end(IntervalMap<Boolean> ended) {

@@ -21,6 +21,9 @@ public final class Fronted {
   /** An ordinary stored key. It exists before any fronted row is served (F11). */
   public static final Key RESERVATION = Key.of("rangefence-fronts-sql-5f0c1b7e");
 
+  /** That key's value. */
+  public static final Bytes RESERVED = Bytes.utf8("keys under sql/ are fronted");
+
   /**
    * What a key with no rows holds in servers, in copies and on the wire. As a value it has a
    * version to confirm, to lease and to tell from a later absence. No caller is shown it.

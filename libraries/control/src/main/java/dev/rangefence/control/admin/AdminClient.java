@@ -181,6 +181,16 @@ public final class AdminClient implements AutoCloseable {
         .thenApply(AdminMessage.Closed::on);
   }
 
+  /** The name under which a loader may write until the next recovery (I9). */
+  public CompletableFuture<String> loaderName() {
+    return clusterVersion()
+        .thenCompose(version ->
+            version.isAtLeast(ClusterVersion.V0_6)
+                ? ask(new AdminMessage.AskBirth(), Floor.class)
+                    .thenApply(birth -> Loading.clientName(birth.token()))
+                : CompletableFuture.completedFuture(Loading.CLIENT_NAME));
+  }
+
   /** Which formats the cluster uses (I10). */
   public CompletableFuture<ClusterVersion> clusterVersion() {
     return askForVersion(new AdminMessage.AskVersion());

@@ -31,6 +31,7 @@ public sealed interface AdminMessage {
         || this instanceof ListExpired
         || this instanceof AskVersion
         || this instanceof AskFronts
+        || this instanceof AskBirth
         || this instanceof AskClosed;
   }
 
@@ -87,6 +88,10 @@ public sealed interface AdminMessage {
 
   @Tag(48)
   record Closed(boolean on) implements AdminMessage {}
+
+  /** Is answered with a {@link Floor}. Only controllers of release 0.6 or later know it. */
+  @Tag(16)
+  record AskBirth() implements AdminMessage {}
 
   @Tag(14)
   record AskVersion() implements AdminMessage {}

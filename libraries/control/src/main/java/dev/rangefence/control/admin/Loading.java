@@ -2,6 +2,7 @@ package dev.rangefence.control.admin;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.GatewayKeys;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Nothing leads back, so knowledge that is out of date can only say "closed".
  */
 public final class Loading {
-  /** The name of a loader's client. It guards against accidents, and gives no right. */
+  /**
+   * How the name of a loader's client begins, and all of it until the cluster's version is 0.6. It
+   * guards against accidents, and gives no right.
+   */
   public static final String CLIENT_NAME = "rangefence-restore";
 
   /** What applications are told while the cluster is closed. */
@@ -30,6 +34,10 @@ public final class Loading {
   /** What a loader is told once it is open. */
   public static final String OPEN =
       "the cluster is open to applications, and loading it now could undo their deletes";
+
+  /** What a loader is told if it began under controllers that have been replaced since. */
+  public static final String SUPERSEDED =
+      "the cluster has been recovered since this run began, so run the command again";
 
   /**
    * The hidden keys in which storage records what is being loaded, and then that the cluster has
@@ -42,6 +50,14 @@ public final class Loading {
   public static final Bytes OPENED = Bytes.utf8("opened");
 
   private Loading() {}
+
+  /**
+   * The name of a loader that began under the controllers of this birth. A recovery may lose the
+   * banners and let another source begin, so servers take no write from a run that is older.
+   */
+  public static String clientName(Token birth) {
+    return CLIENT_NAME + "-" + birth;
+  }
 
   /** Whether a banner with this value opens the cluster. */
   public static boolean opens(@Nullable Bytes banner) {

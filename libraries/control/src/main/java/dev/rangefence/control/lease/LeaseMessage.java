@@ -149,6 +149,10 @@ public sealed interface LeaseMessage {
   @Tag(70)
   record Fronts() implements LeaseMessage {}
 
+  /** Before the welcome to a closed cluster of version 0.6: which loaders may write (I9). */
+  @Tag(52)
+  record Birth(Token token) implements LeaseMessage {}
+
   /**
    * The controllers have committed this level for the instance of the latest {@link Ruled} (H8).
    */

@@ -64,6 +64,7 @@ public final class OwnerAgent implements Ownership {
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private volatile @Nullable DataPath dataPath;
   private volatile Openness openness = Openness.UNKNOWN;
+  private volatile Token birth = Token.NONE;
   private volatile ClusterVersion clusterVersion = ClusterVersion.V0_3;
   private Timer sweeper = Timer.NONE;
   private int nextSlice;
@@ -269,6 +270,11 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public Token birth() {
+    return birth;
+  }
+
+  @Override
   public Openness openness() {
     return openness;
   }
@@ -420,6 +426,7 @@ public final class OwnerAgent implements Ownership {
           openness = openness.afterHearing(closed);
           confirm(closed);
         }
+        case LeaseMessage.Birth news -> birth = news.token();
         case LeaseMessage.AtVersion news -> clusterVersion = clusterVersion.max(news.version());
         case LeaseMessage.Fronts _ -> {
           fronts = true;

@@ -91,6 +91,11 @@ public interface Ownership extends AutoCloseable {
     return Openness.OPEN;
   }
 
+  /** That of the controllers which last welcomed this server to a closed cluster (I9). */
+  default Token birth() {
+    return Token.NONE;
+  }
+
   /** Which formats the cluster uses, as far as this server has heard. It never falls (I10). */
   default ClusterVersion clusterVersion() {
     return ClusterVersion.CURRENT;

@@ -4,6 +4,7 @@ import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.control.admin.ImportMarks;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class Permission {
   private static final Decline FORBIDDEN = new Decline(Refusal.FORBIDDEN, "");
   private static final Decline RESERVED = new Decline(Refusal.FORBIDDEN, GatewayKeys.RESERVED);
+  private static final Decline SUPERSEDED = new Decline(Refusal.FORBIDDEN, Loading.SUPERSEDED);
 
   /** An earlier release would open the cluster without ending a direct load (I11). */
   private static final Decline OLD_LOADER =
@@ -144,13 +146,24 @@ final class Permission {
       return null;
     } else if (openness == Openness.UNKNOWN) {
       return Decline.UNWELCOMED;
+    } else if (!isLoader()) {
+      return Decline.CLOSED;
     }
-    return isLoader() ? null : Decline.CLOSED;
+    return request instanceof Request.Write && isSuperseded() ? SUPERSEDED : null;
+  }
+
+  /**
+   * A write that passes here before a recovery is never applied after it, since every tenure is
+   * then new (C8).
+   */
+  private boolean isSuperseded() {
+    String name = link.peer().name();
+    return !name.equals(Loading.CLIENT_NAME) && !name.equals(Loading.clientName(ownership.birth()));
   }
 
   /** Whether the link's writes are allowed only while the cluster is closed (I9). */
   boolean isLoader() {
-    return link.peer().name().equals(Loading.CLIENT_NAME);
+    return link.peer().name().startsWith(Loading.CLIENT_NAME);
   }
 
   /** Any client can take a loader's name, and a loader's writes can open the cluster. */
@@ -162,7 +175,7 @@ final class Permission {
   private boolean hidesAKey(Transaction write) {
     for (Change change : write.changes()) {
       if (GatewayKeys.include(change.key())) {
-        return !isLoader();
+        return !isLoader() && !ImportMarks.isAllOf(write);
       }
     }
     return false;
@@ -213,7 +226,9 @@ final class Permission {
 
   private boolean covers(Transaction transaction) {
     Predicate<Key> keys = scope();
-    return coversAll || transaction.keysAndPrefixes().stream().allMatch(keys);
+    return coversAll
+        || transaction.keysAndPrefixes().stream().allMatch(keys)
+        || ImportMarks.isAllOf(transaction);
   }
 
   /**

@@ -57,14 +57,16 @@ final class AdminRequests {
       case AdminMessage.Split split -> split(split.position());
       case AdminMessage.Merge merge -> merge(merge.position());
       case AdminMessage.Drain drain -> drain(drain.server(), drain.drained());
-      case AdminMessage.SetSharder sharder ->
-          leader.leaderTerm.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
+      case AdminMessage.SetSharder sharder -> setSharder(sharder.on());
       case AdminMessage.AskClosed _ -> reply(new AdminMessage.Closed(leader.state.closed()));
       case AdminMessage.AskVersion _ -> reply(new AdminMessage.AtVersion(leader.state.version()));
-      case AdminMessage.FinishUpgrade _ -> leader.upgrades.finish();
-      case AdminMessage.Open _ -> leader.opening.open();
+      case AdminMessage.AskBirth _ -> reply(new AdminMessage.Floor(leader.state.birth()));
+      case AdminMessage.FinishUpgrade _ ->
+          leader.upgrades.finish().thenApply(leader.charter::onceKept);
+      case AdminMessage.Open _ -> leader.opening.open().thenApply(leader.charter::onceTried);
       case AdminMessage.AskFronts _ -> reply(new AdminMessage.Fronts(leader.state.fronts()));
-      case AdminMessage.ReserveFronted _ -> leader.frontedPrefix.reserve();
+      case AdminMessage.ReserveFronted _ ->
+          leader.frontedPrefix.reserve().thenApply(leader.charter::onceKept);
       case AdminMessage.TakeFloor _ ->
           leader
               .leaderTerm
@@ -88,7 +90,16 @@ final class AdminRequests {
               + " that has the commits, or load the source again with an empty database and"
               + " controllers on empty folders");
     }
-    return leader.history.acceptLoss(request);
+    AdminMessage verdict = leader.history.acceptLoss(request);
+    return request.equals(AdminMessage.AcceptLoss.QUESTION)
+        ? verdict
+        : leader.charter.onceKept(verdict); // The loss may have taken it.
+  }
+
+  private CompletableFuture<AdminMessage> setSharder(boolean on) {
+    return leader.state.sharderOn() == on
+        ? reply(leader.charter.onceTried(new Done()))
+        : leader.leaderTerm.commit(new Command.SetSharder(on)).thenCompose(_ -> setSharder(on));
   }
 
   private boolean isBeingLoaded() {

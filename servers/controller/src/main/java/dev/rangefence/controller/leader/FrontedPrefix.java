@@ -7,7 +7,6 @@ import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
-import dev.rangefence.core.link.ClusterVersion;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,9 +26,6 @@ final class FrontedPrefix {
 
   /** Is done once every server has confirmed it, or lost its lease. */
   CompletableFuture<AdminMessage> reserve() {
-    if (!state.version().isAtLeast(ClusterVersion.V0_4)) {
-      return completedFuture(new AdminMessage.Refused("the cluster's upgrade is not finished"));
-    }
     return commit()
         .thenApply(_ ->
             leases.all().stream()

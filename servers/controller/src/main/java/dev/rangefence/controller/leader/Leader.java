@@ -47,6 +47,7 @@ public final class Leader {
   final Leases leases;
   final MapFeed mapFeed;
   final Stakes stakes;
+  final CharterKeeper charter;
   final Opening opening;
   final Upgrades upgrades;
   final Fencer fencer;
@@ -108,6 +109,7 @@ public final class Leader {
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
     this.stakes = new Stakes(leaderTerm, state, store);
+    this.charter = new CharterKeeper(leaderTerm, state, store, stakes);
     this.opening = new Opening(leaderTerm, state, leases, store);
     this.upgrades = new Upgrades(leaderTerm, state, leases);
     this.mover = new Mover(leaderTerm, state, leases, stakes);
@@ -140,6 +142,7 @@ public final class Leader {
       spreader.start();
     });
     stakes.start();
+    charter.start();
     new DoubtWatch(leaderTerm, state, leases, store).start();
   }
 
@@ -173,7 +176,13 @@ public final class Leader {
 
   /** The answer to a request to recover, now that the controllers work. */
   public AdminMessage verdictOnRecovery() {
-    return history == null ? new AdminMessage.Done() : history.verdictOnRecovery();
+    AdminMessage verdict = history == null ? new AdminMessage.Done() : history.verdictOnRecovery();
+    return charter.onceTried(verdict);
+  }
+
+  /** The answer to a request for a cluster that is there. Storage must know its version too. */
+  public AdminMessage verdictOnFounding() {
+    return charter.onceTried(new AdminMessage.Done());
   }
 
   /** The operator has accepted the loss on this instance of the database during a recovery. */

@@ -16,6 +16,7 @@ import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.LeaseHolder;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.protocol.map.CacheServer;
@@ -144,6 +145,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     known.closed = leader.state.closed();
     if (known.closed) {
       link.send(new LeaseMessage.Closed(true));
+    }
+    if (known.closed && leader.state.version().isAtLeast(ClusterVersion.V0_6)) {
+      link.send(new LeaseMessage.Birth(leader.state.birth()));
     }
     if (leader.state.fronts()) {
       link.send(new LeaseMessage.Fronts());

@@ -16,12 +16,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Puts a token that nobody holds into every storage group whenever the leader or the voters have
- * changed (I4). Every copy of the controllers from before the change is then older than storage,
- * even while no range moves. So a former leader that still has a majority, of twins or of former
- * voters, halts at its next look.
+ * Puts a token that nobody holds into every storage group whenever the leader, the voters or the
+ * charter have changed (I4). Every copy of the controllers from before the change is then older
+ * than storage, even while no range moves. So a former leader that still has a majority, of twins
+ * or of former voters, halts at its next look.
  *
  * <p>The token guards a single position of each group, once that is not in doubt (I7). So a copy
  * finds it in whichever group answers. The guard names that position's owner, which would otherwise
@@ -39,6 +40,7 @@ final class Stakes implements GuardInstaller.Listener {
   private final Set<Long> positions = new HashSet<>();
   private List<Address> staked = List.of();
   private Token token = Token.NONE;
+  private boolean oneIsIn;
 
   Stakes(LeaderTerm leaderTerm, ControllerState state, Store store) {
     this.leaderTerm = leaderTerm;
@@ -76,13 +78,29 @@ final class Stakes implements GuardInstaller.Listener {
   private void checkVoters() {
     if (!leaderTerm.controllers().equals(staked)) {
       staked = leaderTerm.controllers();
-      leaderTerm.commit(new Command.TakeFloor()).thenAccept(floor -> stake(new Token(floor)));
+      renew();
     }
+  }
+
+  /** Yields the new stakes' token as soon as it is issued. */
+  CompletableFuture<Token> renew() {
+    return leaderTerm
+        .commit(new Command.TakeFloor())
+        .thenApply(floor -> {
+          stake(new Token(floor));
+          return token;
+        });
+  }
+
+  /** Whether storage has one of the latest stakes, or a higher token in its place. */
+  boolean isOneIn() {
+    return oneIsIn;
   }
 
   private void stake(Token next) {
     close();
     token = next;
+    oneIsIn = false;
     stakeGroupsOf(state.doubts().outside(Interval.ALL));
   }
 
@@ -96,9 +114,13 @@ final class Stakes implements GuardInstaller.Listener {
   }
 
   @Override
-  public void installed(Deed deed, Token replaced) {}
+  public void installed(Deed deed, Token replaced) {
+    oneIsIn = true;
+  }
 
   /** Storage has a higher token there, which outdates older controllers just as well. */
   @Override
-  public void outranked(Deed deed, Token above) {}
+  public void outranked(Deed deed, Token above) {
+    oneIsIn = true;
+  }
 }

@@ -1,6 +1,7 @@
 package dev.rangefence.controller.state;
 
 import dev.rangefence.controller.state.ControllerState.Image;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.ClusterVersion;
@@ -29,7 +30,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   @Tag(2)
   record Version2(Image image, Instance database, WitnessState witnessState) implements Stored {}
 
-  /** Formats 1 to 4 are only read, or are parts of later ones. */
+  /** Formats 1 to 6 are only read, or are parts of later ones. */
   @Tag(3)
   record Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained)
       implements Stored {}
@@ -41,14 +42,17 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   @Tag(5)
   record Version5(Version3 rest, boolean closed, ClusterVersion version) implements Stored {}
 
-  /** Written only once the cluster fronts tables, which is all that it adds. */
+  /** That of a cluster which fronts tables. */
   @Tag(6)
   record Version6(Version5 rest) implements Stored {}
 
-  /** Written only on PostgreSQL, once the cluster's version is 0.5. */
   @Tag(7)
   record Version7(Version5 rest, boolean fronts, List<CommitLevel> endedAdmissions)
       implements Stored {}
+
+  /** Written once the cluster's version is 0.6. */
+  @Tag(8)
+  record Version8(Version7 rest, Token birth, List<Command> charter) implements Stored {}
 
   /** A snapshot's second file, which those from before 0.4.1 lack. */
   sealed interface Annex {}
@@ -107,21 +111,24 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   @Override
   public SnapshotWriter snapshot() {
-    Version2 rest = new Version2(state.image(), state.database(), state.witnessState());
-    Version3 whole = new Version3(rest, state.doubts().image(), state.drainedProcesses());
-    Version5 versioned = new Version5(whole, state.closed(), state.version());
-    Stored ofV04 = state.fronts() ? new Version6(versioned) : versioned;
-    List<CommitLevel> ended = state.endedAdmissions().levels();
-    Stored stored =
-        ended.isEmpty() || state.version().compareTo(ClusterVersion.V0_5) < 0
-            ? ofV04
-            : new Version7(versioned, state.fronts(), ended);
+    Stored stored = stored();
     ServerNotes.Image notes = state.notes().image();
     return folder -> {
       byte[] bytes = STORED.encode(stored);
       Files.write(folder.resolve(ANNEX_FILE), ANNEX.encode(new Annex1(checksum(bytes), notes)));
       Files.write(folder.resolve(SNAPSHOT_FILE), bytes);
     };
+  }
+
+  /** In the newest format that every controller of the cluster can read (I10). */
+  private Stored stored() {
+    Version2 rest = new Version2(state.image(), state.database(), state.witnessState());
+    Version3 whole = new Version3(rest, state.doubts().image(), state.drainedProcesses());
+    Version5 versioned = new Version5(whole, state.closed(), state.version());
+    Version7 ofV05 = new Version7(versioned, state.fronts(), state.endedAdmissions().levels());
+    return state.version().isAtLeast(ClusterVersion.V0_6)
+        ? new Version8(ofV05, state.birth(), state.charter())
+        : ofV05;
   }
 
   private static int checksum(byte[] bytes) {
@@ -156,6 +163,12 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
       case Version5 stored -> restored(stored);
       case Version6(Version5 rest) -> restored(new Version7(rest, true, List.of()));
       case Version7 stored -> restored(stored);
+      case Version8(Version7 rest, Token birth, List<Command> charter) -> {
+        ControllerState restored = restored(rest);
+        restored.restoreBirth(birth);
+        charter.forEach(restored::apply);
+        yield restored;
+      }
     };
   }
 

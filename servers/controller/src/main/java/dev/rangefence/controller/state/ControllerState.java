@@ -82,6 +82,7 @@ public final class ControllerState {
   private final EndedAdmissions endedAdmissions = new EndedAdmissions();
   private volatile WitnessState witnessState;
   private boolean fronts;
+  private Token birth = Token.NONE;
   private Effects effects = new Effects();
 
   ControllerState(Image image) {
@@ -248,6 +249,18 @@ public final class ControllerState {
     return version;
   }
 
+  /**
+   * The token above which these controllers began, at the founding or in the last recovery (I9). It
+   * is {@link Token#NONE} if the cluster's version was not yet 0.6 then.
+   */
+  public Token birth() {
+    return birth;
+  }
+
+  void restoreBirth(Token token) {
+    birth = token;
+  }
+
   public boolean sharderOn() {
     return sharderOn;
   }
@@ -264,6 +277,21 @@ public final class ControllerState {
 
   public EndedAdmissions endedAdmissions() {
     return endedAdmissions;
+  }
+
+  /**
+   * The commands that give other controllers what these alone know, and cannot work out again
+   * (I12). Storage and snapshots keep them. Each is harmless if it is applied twice.
+   */
+  public List<Command> charter() {
+    List<Command> clauses = new ArrayList<>();
+    clauses.add(new Command.RaiseVersion(version));
+    clauses.add(new Command.SetClosed(closed));
+    clauses.add(new Command.SetSharder(sharderOn));
+    if (fronts) {
+      clauses.add(new Command.ReserveFronted());
+    }
+    return clauses;
   }
 
   Effects apply(Command command) {
@@ -366,6 +394,7 @@ public final class ControllerState {
       notes.barred.clear();
       doubts.set(List.of(), lastToken);
       targetRanges = 0;
+      birth = version.isAtLeast(ClusterVersion.V0_6) ? reset.above() : Token.NONE;
       begin(reset.ranges(), reset.sharder());
       witnessState =
           new WitnessState(witnessState.cluster(), false, witnessState.vouchedTerm(), null);

@@ -1,28 +1,21 @@
 package dev.rangefence.controller.witness;
 
-import dev.rangefence.control.admin.Loading;
 import dev.rangefence.control.lease.Deed;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.LeaderTerm;
-import dev.rangefence.controller.leader.StoredLoad;
 import dev.rangefence.controller.state.Command;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
-import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
-import dev.rangefence.store.Write;
-import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * it waits for the longest term that a lease can have: a former owner may be cut off, and serves
  * hits until its lease runs out. Those hits stay right, since nobody can write meanwhile.
  *
- * <p>Once the fence is in, it also learns from storage whether the cluster is closed (I9), and
- * whether it fronts tables (F10).
+ * <p>Once the fence is in, {@link Inheritance} takes from storage what the lost controllers knew.
  */
 final class Recovery implements GuardInstaller.Listener {
   /**
@@ -47,7 +39,7 @@ final class Recovery implements GuardInstaller.Listener {
   private final LeaderTerm leaderTerm;
   private final Store store;
   private final Token fence;
-  private final boolean closedWithoutBanners;
+  private final Supplier<CompletableFuture<Void>> inheritance;
   private final DatabaseCheck check;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private GuardInstaller.@Nullable Install install;
@@ -57,9 +49,9 @@ final class Recovery implements GuardInstaller.Listener {
       LeaderTerm leaderTerm,
       Store store,
       Token fence,
-      boolean closedWithoutBanners,
+      Supplier<CompletableFuture<Void>> inheritance,
       DatabaseCheck check) {
-    this.closedWithoutBanners = closedWithoutBanners;
+    this.inheritance = inheritance;
     this.check = check;
     this.leaderTerm = leaderTerm;
     this.store = store;
@@ -124,55 +116,12 @@ final class Recovery implements GuardInstaller.Listener {
       // A copy with the same admission lacks the fence, so no later leader takes it for this one.
       leaderTerm.commit(new Command.RaiseLevel(database.gate().level()));
     }
-    CompletableFuture<Void> noted = CompletableFuture.allOf(noteLoad(), noteFronting());
+    CompletableFuture<Void> noted = inheritance.get();
     leaderTerm.after(WAIT, () -> noted.thenRun(() -> done.complete(null)));
     noted.exceptionally(failure -> {
       done.completeExceptionally(failure);
       return null;
     });
-  }
-
-  /** Restores the reservation of {@code sql/} from the mark that {@code front add} has stored. */
-  private CompletableFuture<?> noteFronting() {
-    return store
-        .read(Fronted.RESERVATION)
-        .thenCompose(reservation ->
-            reservation.value() == null
-                ? CompletableFuture.completedFuture(null)
-                : leaderTerm.commit(new Command.ReserveFronted()));
-  }
-
-  private CompletableFuture<Void> noteLoad() {
-    return StoredLoad.read(store)
-        .thenCompose(load ->
-            load == StoredLoad.BEGUN || (load == StoredLoad.NONE && closedWithoutBanners)
-                ? leaderTerm.commit(new Command.SetClosed(true)).thenCompose(_ -> voidReadBacks())
-                : CompletableFuture.completedFuture(null));
-  }
-
-  /**
-   * Storage may have given up keys that a loader has already read back. That run opens the cluster
-   * on condition of the banners' versions, so each banner that is left gets a new one.
-   */
-  private CompletableFuture<Void> voidReadBacks() {
-    return CompletableFuture.allOf(
-        Loading.BANNERS.stream()
-            .map(
-                banner -> store.read(banner).thenCompose(stored -> rewrite(banner, stored.value())))
-            .toArray(CompletableFuture[]::new));
-  }
-
-  private CompletableFuture<Void> rewrite(Key banner, @Nullable Bytes value) {
-    if (value == null) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return store
-        .write(Write.of(banner, Version.of(fence, 1), value))
-        .thenAccept(result -> {
-          if (!(result instanceof WriteResult.Applied)) {
-            throw new IllegalStateException("storage did not take a write: " + result);
-          }
-        });
   }
 
   @Override

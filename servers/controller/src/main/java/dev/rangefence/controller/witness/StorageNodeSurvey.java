@@ -50,6 +50,7 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
   private volatile Supplier<WitnessState> witnessState = () -> WitnessState.NONE;
   private volatile UnaryOperator<ControllerLog> logExchange = _ -> ControllerLog.NONE;
   private volatile Supplier<CompletableFuture<Ancestry>> log = () -> completedFuture(Ancestry.NONE);
+  private volatile Supplier<CompletableFuture<Void>> loadEnder = () -> completedFuture(null);
   private volatile @Nullable Boolean disputed;
   private volatile boolean open;
   private long hearingSinceNanos;
@@ -83,6 +84,16 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
       UnaryOperator<ControllerLog> controller, Supplier<CompletableFuture<Ancestry>> itsLog) {
     logExchange = controller;
     log = itsLog;
+  }
+
+  /** Names what reaches the storage nodes for {@link #endLoads}. */
+  public void endLoadsWith(Supplier<CompletableFuture<Void>> ender) {
+    loadEnder = ender;
+  }
+
+  @Override
+  public CompletableFuture<Void> endLoads() {
+    return loadEnder.get();
   }
 
   @Override

@@ -36,6 +36,11 @@ public interface StorageSurvey {
   /** Hears whether the cluster is open to applications (I9), before any node can have joined it. */
   default void noteOpen(boolean open) {}
 
+  /** Has every tablet refuse loaders from now on (I11). The future completes on any thread. */
+  default CompletableFuture<Void> endLoads() {
+    return completedFuture(null);
+  }
+
   /** For a database, which {@code store} must have been opened on. */
   static StorageSurvey of(ExternalStorage database, Store store, Loop loop) {
     return ours ->

@@ -538,15 +538,17 @@ public final class StorageWitness {
   private CompletableFuture<Void> rebuild(Token highest) {
     Token fence = leapFrom(highest);
     databaseCheck.hear(state.database().level());
-    boolean begun = state.hasBegun();
-    boolean closedWithoutBanners = !begun && highest.value() >= CLOSED_TOKENS;
-    Recovery running = new Recovery(leaderTerm, store, fence, closedWithoutBanners, databaseCheck);
+    Inheritance inheritance =
+        new Inheritance(leaderTerm, state, store, survey, fence, highest.value() >= CLOSED_TOKENS);
+    Recovery running =
+        new Recovery(
+            leaderTerm, store, fence, () -> inheritance.take(settings.sharder()), databaseCheck);
     recovery = running;
-    int ranges = begun ? state.targetRanges() : settings.ranges();
-    boolean sharder = begun ? state.sharderOn() : settings.sharder();
+    int ranges = state.hasBegun() ? state.targetRanges() : settings.ranges();
     return running
         .outlastEarlierLeases()
-        .thenCompose(_ -> leaderTerm.commit(new Command.Reset(ranges, sharder, aboveHeard(fence))))
+        .thenCompose(
+            _ -> leaderTerm.commit(new Command.Reset(ranges, state.sharderOn(), aboveHeard(fence))))
         .thenRun(() ->
             LOG.log(
                 Level.WARNING, "the controllers were rebuilt from storage, above token " + fence))

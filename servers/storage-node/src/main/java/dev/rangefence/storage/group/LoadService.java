@@ -60,7 +60,7 @@ public final class LoadService {
       return refusal("a load needs the rights 'admin', and 'read' and 'write' for every key");
     }
     if (!(request instanceof LoadMessage.ToGroup asked)
-        || (asked.step() instanceof LoadMessage.Put put && !isSound(put))) {
+        || (asked.step() instanceof LoadMessage.Put put && !isSound(put, asked.position()))) {
       return refusal("not a request");
     }
     if (!Objects.equals(asked.cluster(), caller.clusterId())) {
@@ -78,7 +78,7 @@ public final class LoadService {
     return completedFuture(new Failed(Kind.REFUSED, why));
   }
 
-  private static boolean isSound(LoadMessage.Put put) {
+  private static boolean isSound(LoadMessage.Put put, long position) {
     Key before = null;
     for (Change change : put.keys()) {
       if (change.value() == null
@@ -89,6 +89,7 @@ public final class LoadService {
       before = change.key();
     }
     return before != null
+        && put.keys().getFirst().key().position() == position
         && !put.version().isAbsent()
         && !put.version().token().isAbove(LoadMessage.LAST_TOKEN);
   }
@@ -101,7 +102,8 @@ public final class LoadService {
     }
     return switch (step) {
       case LoadMessage.Put(Version version, List<Change> keys) ->
-          tablet.isPastLoading()
+          // One that a recovery started has lost its floor, and so cannot know of the load's end.
+          tablet.isPastLoading() || tablet.route().mayBeAdopted()
               ? completedFuture(new Ended(List.of()))
               : inRoom(weightOf(keys), () -> put(version, keys));
       case LoadMessage.Sum(Cursor cursor) ->
