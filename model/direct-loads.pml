@@ -5,7 +5,8 @@
  * the models of admission show. Any replica may be wiped, and leads again only once it has applied
  * the whole log. The key's owner may cache its absence, or scan for its key set. A loader's request
  * may arrive at any time after it was sent. An operator may abandon the load. After the opening an
- * application may delete the key, and storage may forget the tombstone.
+ * application may delete the key, and storage may forget the tombstone. A recovery may then give the
+ * tablet up and start it anew, or find it as it was before the end of the load.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -17,7 +18,8 @@ byte leader;
 byte wipes;
 
 bool ended;                   /* the tablet's floor shuts out loaders */
-bool moved, stored, deleted, tombstone;
+bool adopted;                 /* a recovery has started the tablet */
+bool recovered, moved, stored, deleted, tombstone;
 bool sent;                    /* a loader's keys are on their way */
 bool open, whole;
 bool knownAbsent;             /* the owner would answer "not found" by itself */
@@ -44,8 +46,10 @@ end:
 
 #ifdef BUG_ENDED_TABLET_TAKES_KEYS
 #define admits true
-#else
+#elif defined(BUG_NEW_TABLET_TAKES_KEYS)
 #define admits (!ended)
+#else
+#define admits (!ended && !adopted)
 #endif
 
 active proctype Storage() {
@@ -59,6 +63,16 @@ end:
 #endif
      }
   :: atomic { tombstone -> tombstone = false }
+  :: atomic { open && !recovered -> recovered = true; ended = false;
+       whole = false; knownAbsent = false; tombstone = false;
+       stored = false; has[0] = false; has[1] = false; has[2] = false;
+       if
+       :: adopted = true /* Its fence lets keys in before the recovery could end the load. */
+       :: deleted = false;
+#ifndef BUG_RECOVERY_ENDS_NO_LOAD
+          ended = true
+#endif
+       fi }
   od
 }
 
@@ -72,6 +86,7 @@ active proctype Owner() {
 end:
   do
   :: atomic { mayScan && !has[leader] -> knownAbsent = true }
+  :: atomic { open && !stored -> knownAbsent = true }
   :: atomic { open ->
        assert(stored == (!knownAbsent && has[leader]));
        assert(!whole || stored || deleted) }

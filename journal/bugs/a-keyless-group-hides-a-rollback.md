@@ -11,3 +11,14 @@ The cost: after such a crash the cluster can stop until that group's nodes are u
 By our reading, a witness that never restarted can raise the plan's mark first, and the replica then passes. We have not tried that.
 
 Test: `RollbackStoriesTest.oneNodeOfAGroupThatTheSnapshotHasWithoutKeysStopsTheClusterAtOnceAndForGood`, with a planted bug in `PlantedBugsTest` and in `custody.pml`.
+
+## A witness that comes first
+
+In 0.6.0 we tried it, and it was so: a cache server that had not restarted raised the plan's mark, and the returning replica passed.
+
+We first asked the replica which tablets it has, which needs no mark. That failed in the story, since a replica with no leader has applied only what its last snapshot holds.
+Now the witness's report itself counts. Placement notes each group whose mark a witness raises, and forgets that once the group has keys or a leader. If it has neither, the dispute begins, even before any of its replicas is back.
+
+The note is in the leader's memory until the other groups have leaders. Committing it at once would stop the cluster at each ordinary move to a new group.
+
+Test: `RollbackStoriesTest.soItDoesThoughARunningCacheServerHasToldThePlanOfThatGroupsWrites`, with a planted bug in `PlantedBugsTest`.

@@ -82,3 +82,23 @@ a delete that comes a moment sooner would still be undone, and only the test wou
 
 All of this holds for a line that does not say when it was read. An export's lines do, and are now [conditional on their versions](../an-export-of-one-instant.md#the-import).
 The test above is now `aLineWithNoVersionUndoesNoDelete`, and stands for an assumption.
+
+## In 0.6.0
+
+An independent test ran one import twice, with a revocation in between. Both flags brought the grant back, and exited with 0. The proof above shows that a line cannot be checked, but not that it must be written.
+
+| Option | Verdict |
+|---|---|
+| Refuse every line with no version in an open cluster | Exact, but it leaves no way to add keys in bulk, which is no more than many a `put` |
+| Let `--overwrite` only replace values | The same, and a revocation that is a new value would still be undone |
+| **Refuse `--if-absent`** | Chosen. It sounds safe, is not, and cannot be mended |
+| **Refuse the second run of the same lines** | Chosen. The first leaves a hidden mark before it writes, and so does the load that founds a cluster |
+| Keep the mark in an ordinary key | It would survive a restore, but show in every export |
+
+The mark is named by a sum of the entries' hashes, so order, spacing, gzip and a pipe make no difference. It is created on condition that it is absent, so of two runs at once only one writes.
+
+**Cost.** A job that imports an unchanged file on purpose needs `--again`. So does any import of lines with no version through a cache server of 0.5.0. A pipe is always copied first. A load hashes each entry once more, which was not timed.
+
+**Left.** A file that differs in one line is a new one, and its lines are written as asked. A restored cluster has no marks.
+
+**Tests.** `OvertakenImportIT.aSecondRunIsRefusedInAnyOrderAndByAnyWayUnlessItIsMeant`, `ofTwoRunsAtOnceOnlyOneWrites` and `ifAbsentUndoesNoDelete`, which replaces the marked test.

@@ -46,7 +46,8 @@ public final class RecoverCommand extends TargetedCommand {
           - take the cluster's id, tablets, tokens, version and switches from storage, and change no key;
           - ask again before it gives up keys that storage has lost;
           - fence every former owner, and wait 13 s until every earlier lease has ended;
-          - grant all ranges anew, so that cache servers start cold. Drains and manual splits are forgotten.
+          - grant all ranges anew, so that cache servers start cold. Manual splits and the drains of storage nodes
+            are forgotten.
         The controllers have lost their record of the latest writes. If storage has gone back in time too,
         as after a restore, its later writes cannot be checked: only a running node that saw them would notice.
         Make sure that no other controllers of this cluster are running.\

@@ -32,10 +32,26 @@ class CharterTest extends Story {
   @Test
   void aSnapshotKeepsItAll() {
     changeEverything();
+    String loader = cluster.await(cluster.admin.loaderName());
 
     restartFromASnapshot();
 
     assertNothingIsForgotten();
+    assertThat(cluster.await(cluster.admin.loaderName())).isEqualTo(loader);
+  }
+
+  @Test
+  void aDrainOutlivesThemAndSoDoesItsEnd() {
+    cluster.await(cluster.admin.drain(a.name()));
+    cluster.await(cluster.admin.drain(b.name()));
+    cluster.await(cluster.admin.undrain(b.name()));
+
+    restore(0);
+    cluster.await(cluster.admin.recover());
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.statusOf(a).ranges()).isZero();
+    assertThat(cluster.statusOf(b).ranges()).isPositive();
   }
 
   @Test

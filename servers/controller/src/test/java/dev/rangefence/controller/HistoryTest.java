@@ -85,6 +85,28 @@ class HistoryTest {
   }
 
   @Test
+  void afterAnAcceptedLossNoCommitIsAcknowledgedBeforeTheCharterIsBack() {
+    start(1);
+    assertThat(commit(owner)).isTrue();
+    database.rollBack(1);
+    cluster.erase(Charter.COPIES);
+    cluster.runFor(seconds(1));
+    CompletableFuture<Void> storageAnswers = new CompletableFuture<>();
+    cluster.wires.get(cluster.leader()).keysAnswer = storageAnswers;
+    database.forgiveLoss();
+    cluster.admin.acceptLoss(cluster.await(cluster.admin.loss()).orElseThrow());
+    cluster.runFor(seconds(3));
+
+    CompletableFuture<Boolean> early = database.recordedCommitFrom(owner.name());
+    cluster.runFor(seconds(1));
+    assertThat(early.getNow(false)).isFalse();
+
+    storageAnswers.complete(null);
+    cluster.settle(seconds(10));
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+  }
+
+  @Test
   void whileALossIsRefusedTheLeaderSeeksAHostThatHasIt() {
     start(1);
     CommitLevel lost = database.gateOf(owner.name()).level();

@@ -72,7 +72,7 @@ class ReplacedNodesTest extends Story {
 
   @Test
   @ExpectedToFail(
-      value = "assumption 7: to old storage this is an outage of the controllers",
+      value = "to old storage this is an outage of the controllers",
       withExceptions = AssertionFailedError.class)
   void oldStorageLetsNoServerAnswerAfterTheClusterWasCreatedAnew() {
     killControllers();

@@ -143,6 +143,17 @@ final class LoadStoriesTest {
     assertThat(storage.write(KEY, Version.of(next, 1), OPEN)).isEqualTo(new WriteResult.Applied());
   }
 
+  @Test
+  void aControllerCanEndIt() {
+    foundClosed();
+    SimProcess controller = storage.processes.get(SimStorage.CONTROLLERS.getFirst());
+
+    world.await(
+        controller.call(() -> StorageLoad.end(controller, controller.loop(), storage.controllers)));
+
+    assertThat(world.await(load.put(ONE))).as("a late put").isFalse();
+  }
+
   /** The leader has seen no end when it takes the keys. */
   @Test
   void keysThatFollowTheEndInTheLogAreLeftOut() {

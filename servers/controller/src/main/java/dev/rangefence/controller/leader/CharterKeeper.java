@@ -1,5 +1,7 @@
 package dev.rangefence.controller.leader;
 
+import dev.rangefence.store.history.Sighting.Instance;
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.control.admin.AdminMessage;
@@ -52,6 +54,7 @@ final class CharterKeeper {
 
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
+  private final Leases leases;
   private final Store store;
   private final Stakes stakes;
   private final List<Key> copies;
@@ -65,12 +68,19 @@ final class CharterKeeper {
   /** The one that the leader began with. A copy that says the same needs no new stamp. */
   private @Nullable Charter inherited;
 
-  private long database;
+  /** The one that {@link #missing} speaks of. */
+  private Instance database = Instance.NONE;
+
+  /** The last life of the database that was seen to have the charter, and what waits for that. */
+  private long keptLife;
+
+  private final List<Runnable> afterKept = new ArrayList<>();
 
   /** Rises whenever what is known of the copies is void. */
   private int round;
 
-  CharterKeeper(LeaderTerm leaderTerm, ControllerState state, Store store, Stakes stakes) {
+  CharterKeeper(LeaderTerm leaderTerm, ControllerState state, Leases leases, Store store, Stakes stakes) {
+    this.leases = leases;
     this.leaderTerm = leaderTerm;
     this.state = state;
     this.store = store;
@@ -80,7 +90,8 @@ final class CharterKeeper {
 
   /** Call it once storage has vouched for the leader, whose last token is then its own. */
   void start() {
-    inherited = new Charter(state.lastToken(), state.charter());
+    inherited = new Charter(state.lastToken(), state.charter(this::isStopping));
+    keptLife = state.database().level().life();
     want(inherited);
     leaderTerm.every(PAUSE, this::keep);
   }
@@ -99,6 +110,19 @@ final class CharterKeeper {
         unanswered.containsAll(missing) && (stakes.isOneIn() || missing.size() == copies.size()));
   }
 
+  /**
+   * Runs {@code task} at once, unless the database has begun a new life, and so may have lost the
+   * charter. Then it waits until that is back.
+   */
+  void unlessLost(Runnable task) {
+    if (keptLife == state.database().level().life()) {
+      task.run();
+    } else {
+      afterKept.add(task);
+      keep();
+    }
+  }
+
   /** Any other reply promises nothing, and so does not wait. */
   private AdminMessage ifSuccess(AdminMessage reply, boolean stored) {
     boolean success = reply instanceof AdminMessage.Done || reply instanceof AdminMessage.AtVersion;
@@ -110,20 +134,30 @@ final class CharterKeeper {
     if (charter == null) {
       return;
     }
-    List<Command> clauses = state.charter();
+    List<Command> clauses = state.charter(this::isStopping);
     if (!clauses.equals(charter.clauses())) {
       wanted = null;
       stakes.renew().thenAccept(stamp -> want(new Charter(stamp, clauses)));
-    } else if (database != state.database().id()) {
+    } else if (hasDatabaseChanged()) {
       want(charter);
     } else {
       List.copyOf(missing).stream().filter(underWay::add).forEach(copy -> keep(copy, charter));
     }
   }
 
+  private boolean hasDatabaseChanged() {
+    Instance now = state.database();
+    return now.id() != database.id() || now.level().life() != database.level().life();
+  }
+
+  private boolean isStopping(long lease) {
+    ServerRecord server = leases.get(lease);
+    return server != null && server.leaving;
+  }
+
   private void want(Charter charter) {
     wanted = charter;
-    database = state.database().id();
+    database = state.database();
     round++;
     missing.addAll(copies);
     unanswered.clear();
@@ -144,11 +178,21 @@ final class CharterKeeper {
         .thenAccept(attempt -> {
           underWay.remove(copy);
           if (begun == round && attempt == Attempt.KEPT) {
-            missing.remove(copy);
+            onKept(copy);
           } else if (begun == round && attempt == Attempt.UNANSWERED) {
             unanswered.add(copy);
           }
         });
+  }
+
+  private void onKept(Key copy) {
+    missing.remove(copy);
+    if (missing.isEmpty() && !hasDatabaseChanged()) {
+      keptLife = state.database().level().life();
+      List<Runnable> tasks = List.copyOf(afterKept);
+      afterKept.clear();
+      tasks.forEach(Runnable::run);
+    }
   }
 
   /**

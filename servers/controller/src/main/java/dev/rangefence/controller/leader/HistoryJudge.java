@@ -66,6 +66,7 @@ final class HistoryJudge {
   private final LeaderTerm term;
   private final ControllerState state;
   private final Leases leases;
+  private final CharterKeeper charter;
   private final RestorableStore store;
 
   /** The leases whose holders have answered the current ruling. */
@@ -93,7 +94,8 @@ final class HistoryJudge {
   private boolean recording;
   private boolean closed;
 
-  HistoryJudge(LeaderTerm term, ControllerState state, Leases leases, RestorableStore store) {
+  HistoryJudge(LeaderTerm term, ControllerState state, Leases leases, CharterKeeper charter, RestorableStore store) {
+    this.charter = charter;
     this.term = term;
     this.state = state;
     this.leases = leases;
@@ -200,9 +202,12 @@ final class HistoryJudge {
 
   /** Under any other ruling nothing waits, and the next one has each server report again. */
   private void tellRecorded(ServerRecord server) {
-    if (ruled != null && !isInDoubt()) {
-      server.send(new Recorded(state.database().level()));
-    }
+    // Otherwise a recovery could take a cluster that has acknowledged deletes for a closed one.
+    charter.unlessLost(() -> {
+      if (ruled != null && !isInDoubt()) {
+        server.send(new Recorded(state.database().level()));
+      }
+    });
   }
 
   private void tick() {

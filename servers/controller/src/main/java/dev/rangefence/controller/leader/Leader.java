@@ -109,7 +109,7 @@ public final class Leader {
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
     this.stakes = new Stakes(leaderTerm, state, store);
-    this.charter = new CharterKeeper(leaderTerm, state, store, stakes);
+    this.charter = new CharterKeeper(leaderTerm, state, leases, store, stakes);
     this.opening = new Opening(leaderTerm, state, leases, store);
     this.upgrades = new Upgrades(leaderTerm, state, leases);
     this.mover = new Mover(leaderTerm, state, leases, stakes);
@@ -134,7 +134,7 @@ public final class Leader {
     vouched = true;
     leaderTerm.setHolding(false);
     if (store instanceof RestorableStore database) {
-      history = new HistoryJudge(leaderTerm, state, leases, database);
+      history = new HistoryJudge(leaderTerm, state, leases, charter, database);
     }
     opening.whenConfirmed(() -> {
       granting = true;

@@ -147,6 +147,10 @@ public sealed interface Command {
   @Tag(32)
   record SetClosed(boolean on) implements Command {}
 
+  /** Tells rebuilt controllers which cache servers are drained (I12). It needs version 0.6. */
+  @Tag(33)
+  record SetDrained(List<DrainedProcess> processes) implements Command {}
+
   /** The keys under {@code sql/} are those of fronted tables, for good (F10). */
   @Tag(70)
   record ReserveFronted() implements Command {}

@@ -52,7 +52,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   /** Written once the cluster's version is 0.6. */
   @Tag(8)
-  record Version8(Version7 rest, Token birth, List<Command> charter) implements Stored {}
+  record Version8(Version7 rest, Token birth) implements Stored {}
 
   /** A snapshot's second file, which those from before 0.4.1 lack. */
   sealed interface Annex {}
@@ -127,7 +127,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     Version5 versioned = new Version5(whole, state.closed(), state.version());
     Version7 ofV05 = new Version7(versioned, state.fronts(), state.endedAdmissions().levels());
     return state.version().isAtLeast(ClusterVersion.V0_6)
-        ? new Version8(ofV05, state.birth(), state.charter())
+        ? new Version8(ofV05, state.birth())
         : ofV05;
   }
 
@@ -163,10 +163,9 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
       case Version5 stored -> restored(stored);
       case Version6(Version5 rest) -> restored(new Version7(rest, true, List.of()));
       case Version7 stored -> restored(stored);
-      case Version8(Version7 rest, Token birth, List<Command> charter) -> {
+      case Version8(Version7 rest, Token birth) -> {
         ControllerState restored = restored(rest);
         restored.restoreBirth(birth);
-        charter.forEach(restored::apply);
         yield restored;
       }
     };

@@ -1,5 +1,7 @@
 package dev.rangefence.controller.state;
 
+import java.util.stream.Stream;
+import java.util.function.LongPredicate;
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.lease.Deed;
@@ -280,16 +282,25 @@ public final class ControllerState {
   }
 
   /**
-   * The commands that give other controllers what these alone know, and cannot work out again
-   * (I12). Storage and snapshots keep them. Each is harmless if it is applied twice.
+   * The commands that give rebuilt controllers what these alone know, and cannot work out again
+   * (I12). Each is harmless if it is applied twice.
+   *
+   * @param stopping tells the leases that are drained only because their servers are stopping
    */
-  public List<Command> charter() {
+  public List<Command> charter(LongPredicate stopping) {
     List<Command> clauses = new ArrayList<>();
     clauses.add(new Command.RaiseVersion(version));
     clauses.add(new Command.SetClosed(closed));
     clauses.add(new Command.SetSharder(sharderOn));
     if (fronts) {
       clauses.add(new Command.ReserveFronted());
+    }
+    if (version.isAtLeast(ClusterVersion.V0_6)) {
+      Stream<DrainedProcess> leased =
+          holders().stream()
+              .filter(holder -> holder.drained() && !stopping.test(holder.id()))
+              .map(DrainedProcess::of);
+      clauses.add(new Command.SetDrained(Stream.concat(drainedProcesses.stream(), leased).toList()));
     }
     return clauses;
   }
@@ -336,6 +347,10 @@ public final class ControllerState {
       case Command.Drain drain ->
           holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
       case Command.SetSharder sharder -> sharderOn = sharder.on();
+      case Command.SetDrained(List<DrainedProcess> processes) -> {
+        drainedProcesses.clear();
+        drainedProcesses.addAll(processes);
+      }
       case Command.SetClosed(boolean on) -> closed = on;
       case Command.ReserveFronted _ -> {
         fronts = true;
