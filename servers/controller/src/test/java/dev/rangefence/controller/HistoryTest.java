@@ -102,7 +102,7 @@ class HistoryTest {
     assertThat(early.getNow(false)).isFalse();
 
     storageAnswers.complete(null);
-    cluster.settle(seconds(10));
+    cluster.runFor(seconds(1));
     assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
   }
 
