@@ -289,7 +289,7 @@ public final class Controller {
     } else if (leading != null
         && absentVoters.haveReturned()
         && witnessState.halt() == Halt.VOTER_AWAY) {
-      leading.recover();
+      leading.recoverUnlessReplaced();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.rangefence.controller;
 
+import dev.rangefence.core.Address;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -83,6 +84,27 @@ class WitnessTest extends Story {
     assertThatThrownBy(cluster::status).hasMessageContaining("being rebuilt");
     cluster.runFor(seconds(12));
     cluster.settle(seconds(10));
+  }
+
+  @Test
+  void theyWaitForAnOperatorIfOtherControllersHaveUsedStorageSince() {
+    long copy = cluster.group().end().index();
+    Address other = SimWorld.addressOf("controller-4");
+    cluster.startController("controller-4");
+    cluster.await(cluster.admin.addController(other));
+    cluster.runFor(seconds(1));
+    cluster.crashController("controller-4");
+    cluster.controllers.remove("controller-4");
+    Token guard = cluster.storage.guard(POSITION);
+    restore(copy);
+    cluster.crashController("controller-1");
+    cluster.runFor(seconds(5));
+
+    cluster.startController("controller-1");
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.storage.guard(POSITION)).as("no fence").isEqualTo(guard);
+    assertThatThrownBy(cluster::status).hasMessageContaining("as after a restore from a copy");
   }
 
   @Test

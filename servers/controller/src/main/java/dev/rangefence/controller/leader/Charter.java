@@ -1,5 +1,6 @@
 package dev.rangefence.controller.leader;
 
+import dev.rangefence.core.Address;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.core.Bytes;
@@ -21,9 +22,10 @@ import java.util.stream.IntStream;
  * Storage's copy of what only the controllers know, from which a recovery restores it (I12).
  *
  * @param stamp a token that was issued after the last change, so a later charter has a higher one
+ * @param voters the controllers that wrote it
  * @param clauses as in {@link ControllerState#charter}
  */
-public record Charter(Token stamp, List<Command> clauses) {
+public record Charter(Token stamp, List<Address> voters, List<Command> clauses) {
   /** Hidden keys. They lie all over, since storage may lose some groups. */
   public static final List<Key> COPIES =
       IntStream.range(0, 64).mapToObj(i -> GatewayKeys.prefix("charter " + i).asKey()).toList();
@@ -44,6 +46,11 @@ public record Charter(Token stamp, List<Command> clauses) {
             copies.stream()
                 .flatMap(copy -> copy.join().stream())
                 .max(Comparator.comparing(Charter::stamp)));
+  }
+
+  /** Whether the two differ in no more than their stamps. */
+  boolean saysTheSameAs(Charter other) {
+    return voters.equals(other.voters) && clauses.equals(other.clauses);
   }
 
   static Optional<Charter> of(Stored copy) {

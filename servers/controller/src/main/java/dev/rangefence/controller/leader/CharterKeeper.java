@@ -90,7 +90,7 @@ final class CharterKeeper {
 
   /** Call it once storage has vouched for the leader, whose last token is then its own. */
   void start() {
-    inherited = new Charter(state.lastToken(), state.charter(this::isStopping));
+    inherited = current();
     keptLife = state.database().level().life();
     want(inherited);
     leaderTerm.every(PAUSE, this::keep);
@@ -134,15 +134,19 @@ final class CharterKeeper {
     if (charter == null) {
       return;
     }
-    List<Command> clauses = state.charter(this::isStopping);
-    if (!clauses.equals(charter.clauses())) {
+    Charter now = current();
+    if (!now.saysTheSameAs(charter)) {
       wanted = null;
-      stakes.renew().thenAccept(stamp -> want(new Charter(stamp, clauses)));
+      stakes.renew().thenAccept(stamp -> want(new Charter(stamp, now.voters(), now.clauses())));
     } else if (hasDatabaseChanged()) {
       want(charter);
     } else {
       List.copyOf(missing).stream().filter(underWay::add).forEach(copy -> keep(copy, charter));
     }
+  }
+
+  private Charter current() {
+    return new Charter(state.lastToken(), leaderTerm.controllers(), state.charter(this::isStopping));
   }
 
   private boolean hasDatabaseChanged() {
@@ -217,7 +221,7 @@ final class CharterKeeper {
 
   private boolean isAsGood(Charter found, Charter charter) {
     return charter.equals(inherited)
-        ? found.clauses().equals(charter.clauses())
+        ? found.saysTheSameAs(charter)
         : found.equals(charter);
   }
 

@@ -145,7 +145,7 @@ public final class LeaderTerm {
         () -> all.forEach(pending -> pending.deposed().run()));
   }
 
-  List<Address> controllers() {
+  public List<Address> controllers() {
     return replica.membership().voters().stream().map(Member::address).toList();
   }
 

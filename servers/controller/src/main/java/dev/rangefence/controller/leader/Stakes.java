@@ -30,15 +30,12 @@ import java.util.concurrent.CompletableFuture;
  * owner takes a fresh token.
  */
 final class Stakes implements GuardInstaller.Listener {
-  private static final Duration CHECK_PAUSE = Duration.ofMillis(200);
-
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Store store;
   private final GuardInstaller installer;
   private final List<GuardInstaller.Install> installs = new ArrayList<>();
   private final Set<Long> positions = new HashSet<>();
-  private List<Address> staked = List.of();
   private Token token = Token.NONE;
   private boolean oneIsIn;
 
@@ -54,9 +51,7 @@ final class Stakes implements GuardInstaller.Listener {
    * leader skipped to (I5), which nobody holds.
    */
   void start() {
-    staked = leaderTerm.controllers();
     stake(state.lastToken());
-    leaderTerm.every(CHECK_PAUSE, this::checkVoters);
   }
 
   void close() {
@@ -73,13 +68,6 @@ final class Stakes implements GuardInstaller.Listener {
   /** Whether a stake may be above the range's token, so that a fallback would leave it out. */
   boolean outranks(Range range) {
     return token.isAbove(range.token()) && positions.stream().anyMatch(range.interval()::contains);
-  }
-
-  private void checkVoters() {
-    if (!leaderTerm.controllers().equals(staked)) {
-      staked = leaderTerm.controllers();
-      renew();
-    }
   }
 
   /** Yields the new stakes' token as soon as it is issued. */

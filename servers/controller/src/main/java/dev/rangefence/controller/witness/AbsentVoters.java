@@ -7,9 +7,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Tells a rollback of one controller from a restore of all. If a leader is older than storage and
  * was elected while a voter was away, that voter probably had the newer log, which its return
- * overwrites. Once every voter is back, no controllers are left whose work a recovery could
- * disturb, so it needs no operator. A wrong guess costs only time, since a recovery is always safe
- * (I6).
+ * overwrites. Once every voter is back, a recovery needs no operator, unless other controllers have
+ * taken over. A wrong guess costs only time, since a recovery is always safe (I6).
  */
 public final class AbsentVoters {
   private static final long ABSENCE_NANOS = Duration.ofSeconds(2).toNanos();

@@ -1,5 +1,6 @@
 package dev.rangefence.controller.witness;
 
+import dev.rangefence.controller.leader.Charter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.control.admin.AdminMessage;
@@ -125,6 +126,8 @@ public final class StorageWitness {
   private volatile boolean awaitsWord;
   private boolean tookWord;
   private boolean recoveryWanted;
+  private boolean readingCharter;
+  private boolean replaced;
   private boolean vouched;
   private boolean looking;
   private boolean disputed;
@@ -216,6 +219,28 @@ public final class StorageWitness {
     return recovery != null
         ? recovery.progress()
         : Objects.requireNonNullElse(waitingFor, "starting");
+  }
+
+  /**
+   * Starts a recovery that no operator has asked for. It would fence any other controllers, so
+   * storage's charter must name none (I12). Call it again until the halt has changed.
+   */
+  public void recoverUnlessReplaced() {
+    if (!readingCharter && !replaced) {
+      readingCharter = true;
+      Charter.newestIn(store)
+          .whenComplete((found, failure) -> {
+            readingCharter = false;
+            if (failure == null && state.witnessState().halt() == Halt.VOTER_AWAY) {
+              replaced = found.filter(this::namesOthers).isPresent();
+              recoveryWanted |= !replaced;
+            }
+          });
+    }
+  }
+
+  private boolean namesOthers(Charter charter) {
+    return !leaderTerm.controllers().containsAll(charter.voters());
   }
 
   /**
@@ -460,7 +485,7 @@ public final class StorageWitness {
   }
 
   private CompletableFuture<Void> haltAsOld() {
-    Halt old = listener.missedAVoter() ? Halt.VOTER_AWAY : Halt.STATE_OLD;
+    Halt old = listener.missedAVoter() && !replaced ? Halt.VOTER_AWAY : Halt.STATE_OLD;
     return halt(state.hasBegun() ? old : Halt.STATE_LOST);
   }
 
