@@ -233,8 +233,8 @@ class WholeJobIT {
         lines.append(line("early", "v")).append("\n".repeat(1 << 18)).flush();
         cli.ok("put", "early", "v");
         cli.ok("backup", backups);
-        cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
-        cluster.foundAsHeir();
+        cluster.nodes().forEach(LocalNode::wipe);
+        cluster.found();
         lines.append(line("late", "v"));
       }
       assertThat(job.onExit().join().exitValue()).isEqualTo(3);
@@ -279,7 +279,7 @@ class WholeJobIT {
   }
 
   private static void emptyTheNodes(LocalCluster cluster) {
-    cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
+    cluster.nodes().forEach(LocalNode::wipe);
     cluster.upClosed();
   }
 
