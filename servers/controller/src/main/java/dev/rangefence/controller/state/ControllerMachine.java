@@ -119,7 +119,9 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   public SnapshotWriter snapshot() {
     Stored stored = stored();
     ServerNotes.Image notes = state.notes().image();
+    SnapshotWriter departures = state.notes().departuresWriter();
     return folder -> {
+      departures.writeTo(folder);
       byte[] bytes = STORED.encode(stored);
       Files.write(folder.resolve(ANNEX_FILE), ANNEX.encode(new Annex1(checksum(bytes), notes)));
       Files.write(folder.resolve(SNAPSHOT_FILE), bytes);
@@ -157,6 +159,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     }
     state = decode(bytes);
     state.notes().restore(notes);
+    state.notes().restoreDepartures(folder);
   }
 
   private static ControllerState decode(byte[] bytes) {
