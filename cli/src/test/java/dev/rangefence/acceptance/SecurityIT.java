@@ -342,7 +342,7 @@ class SecurityIT {
   }
 
   private static Address showUsersEverywhere(HttpEndpoint http) throws IOException {
-    String fingerprint = UsersFile.fingerprint(KEYRING.users());
+    String fingerprint = KEYRING.list().fingerprint();
     http.serve(UsersFile.PAGE, HttpEndpoint.Audience.ANYONE, () -> Response.text(200, fingerprint));
     return new Address("127.0.0.2", http.listen(new Address("0.0.0.0", 0)).port());
   }

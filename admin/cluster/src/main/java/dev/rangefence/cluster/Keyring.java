@@ -9,6 +9,7 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.node.ConfigFile;
 import dev.rangefence.node.PrivateFiles;
 import dev.rangefence.node.security.TlsFolder;
+import dev.rangefence.node.security.UsersFile.Listed;
 import dev.rangefence.node.security.UsersFile;
 import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
@@ -101,9 +102,9 @@ public record Keyring(Path path) {
     }
     if (!Files.exists(own().users())) {
       User admin = User.of(EnumSet.allOf(Right.class), newSecret(ADMIN));
-      UsersFile.write(own().users(), Map.of(ADMIN, admin));
+      UsersFile.write(own().users(), new Listed(serialAfter(0), new TreeMap<>(Map.of(ADMIN, admin))));
     }
-    save(users());
+    write(list());
     return this;
   }
 
@@ -124,9 +125,23 @@ public record Keyring(Path path) {
     }
   }
 
-  public SortedMap<String, User> users() throws IOException {
+  public Listed list() throws IOException {
     requireKeyring();
     return UsersFile.read(own().users());
+  }
+
+  public SortedMap<String, User> users() throws IOException {
+    return list().users();
+  }
+
+  /** Gives the list a new serial if it was edited by hand, or by a release that knew of none. */
+  public void stamp() throws IOException {
+    alone(() -> {
+      if (!UsersFile.isStamped(own().users())) {
+        save(users());
+      }
+      return this;
+    });
   }
 
   /** Adds a user, or replaces one, with a new secret. Returns the folder that holds it. */
@@ -182,12 +197,21 @@ public record Keyring(Path path) {
     });
   }
 
-  /** The keyring's own list goes last, so that a change that fails halfway can be repeated. */
   private void save(SortedMap<String, User> users) throws IOException {
+    write(new Listed(serialAfter(list().serial()), users));
+  }
+
+  /** It follows the clock, so that a keyring which replaces a leaked one is not outdated. */
+  private static long serialAfter(long serial) {
+    return Math.max(serial + 1, System.currentTimeMillis());
+  }
+
+  /** The keyring's own list goes last, so that a change that fails halfway can be repeated. */
+  private void write(Listed list) throws IOException {
     for (Role role : ClusterSpec.ROLES) {
-      UsersFile.write(of(role).users(), users);
+      UsersFile.write(of(role).users(), list);
     }
-    UsersFile.write(own().users(), users);
+    UsersFile.write(own().users(), list);
   }
 
   private TlsFolder own() {

@@ -25,9 +25,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
- * The nodes that must have a keyring's users in force. Only the operator can name them all, since
- * no part of a cluster knows of every gateway. Linked cache servers have no HTTP port, so the
- * controllers name those.
+ * The nodes that must have a keyring's users in force. No part of a cluster knows of every gateway,
+ * so the operator names them. One that is left out is shut out by the {@link Withdrawal}.
  */
 final class NodesOption {
   private static final Duration PAUSE = Duration.ofMillis(100);
@@ -110,8 +109,13 @@ final class NodesOption {
             .filter(behind::containsKey)
             .map(node -> node.getAuthority() + " " + behind.get(node))
             .toList();
-    if (objections.isEmpty() && !nodes.isEmpty()) {
-      objections = awaitCacheServers(keyring, target);
+    if (nodes.isEmpty()) {
+      throw new CommandFailure(
+          Exit.UNKNOWN,
+          "the keyring has the new list, but a cluster that is down cannot shut out older copies of"
+              + " it. Start the cluster, and run 'rangefence user confirm'");
+    } else if (objections.isEmpty()) {
+      objections = awaitWithdrawal(keyring, target);
     }
     if (!objections.isEmpty()) {
       throw new CommandFailure(
@@ -119,11 +123,11 @@ final class NodesOption {
           "the keyring has the new list, but %s. %s"
               .formatted(String.join(", ", objections), remedy));
     }
-    System.out.println("The list is in force on all " + nodes.size() + " running nodes.");
+    System.out.println("The list is in force on all " + nodes.size() + " running nodes. One with an older list now admits nobody.");
   }
 
   /** It comes second, since the controllers may admit this command only under the new list. */
-  private List<String> awaitCacheServers(Keyring keyring, Target target) {
+  private List<String> awaitWithdrawal(Keyring keyring, Target target) {
     String unknown =
         "the controllers did not name the cache servers, which needs --connect and --credentials"
             + " unless the cluster is local (%s)";
@@ -138,7 +142,7 @@ final class NodesOption {
     List<String> objections;
     do {
       try {
-        objections = CacheServerLists.objections(cluster, UsersFile.fingerprint(keyring.users()));
+        objections = new Withdrawal(cluster, keyring).carryOut();
       } catch (IOException | RuntimeException e) {
         objections = List.of(unknown.formatted(ClusterAccess.messageOf(e)));
       }
@@ -155,7 +159,7 @@ final class NodesOption {
   /** It reads the keyring each time, which another command may have changed since. */
   private static @Nullable String objection(Keyring keyring, URI node) {
     try {
-      String wanted = UsersFile.fingerprint(keyring.users());
+      String wanted = keyring.list().fingerprint();
       Path authority = keyring.of(Role.CACHE).authority();
       return UsersPage.fetch(node, authority).equals(wanted) ? null : "has another";
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {

@@ -156,7 +156,8 @@ public final class UserCommand {
   @Command(name = "confirm", description = "Wait until every node enforces the keyring's users.")
   static final class Confirm extends Change {
     @Override
-    boolean change() {
+    boolean change() throws IOException {
+      keyring().stamp();
       return true;
     }
   }

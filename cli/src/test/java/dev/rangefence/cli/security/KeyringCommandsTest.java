@@ -65,7 +65,7 @@ class KeyringCommandsTest {
     Files.delete(copy);
 
     assertThat(keyring.removeUser("leaver")).isTrue();
-    assertThat(UsersFile.read(copy)).containsOnlyKeys("admin");
+    assertThat(UsersFile.read(copy).users()).containsOnlyKeys("admin");
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.NameQuery;
 import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.Identity;
@@ -11,6 +12,7 @@ import dev.rangefence.net.Loops;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.NettyServer;
+import dev.rangefence.net.internal.Tls;
 import dev.rangefence.node.security.UsersQuery;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -55,6 +57,9 @@ public final class NodeHost implements Host, AutoCloseable {
     Gauge.builder("rangefence.node.ready", () -> about().state() == About.State.UP ? 1 : 0)
         .description("1 while the node passes its health checks")
         .register(meters);
+    // The cluster still needs a controller or a storage node that admits no user.
+    boolean servesUsers = identity().role() == Role.CACHE || identity().role() == Role.GATEWAY;
+    (servesUsers ? checks : notes).put("logins", Tls.of(security()).fence()::problem);
   }
 
   @Override
@@ -106,7 +111,7 @@ public final class NodeHost implements Host, AutoCloseable {
       server.answer(
           UsersQuery.PROTOCOL,
           loop(),
-          (_, _) -> CompletableFuture.completedFuture(UsersQuery.InForce.under(security())));
+          (caller, question) -> CompletableFuture.completedFuture(UsersQuery.answer(security(), caller, question)));
     }
     return server;
   }
@@ -190,6 +195,13 @@ public final class NodeHost implements Host, AutoCloseable {
 
   public void markDraining() {
     draining = true;
+  }
+
+  /** For a server that has left its cluster, and so may never hear of a withdrawal. */
+  public synchronized void turnUsersAway() {
+    if (server != null && security().enabled()) {
+      server.serveOnlyPeers();
+    }
   }
 
   /** Runs the health checks, and describes the node. */

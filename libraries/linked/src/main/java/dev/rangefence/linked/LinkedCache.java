@@ -272,8 +272,8 @@ public final class LinkedCache implements RangefenceClient {
   }
 
   /**
-   * Hands this process's ranges and their entries to its peers, for good. Reads and writes go on,
-   * also afterwards. The future completes when that is done, or the server has stopped.
+   * Hands this process's ranges and their entries to its peers, for good. Its own reads and writes
+   * go on, also afterwards. The future completes when that is done, or the server has stopped.
    */
   public CompletableFuture<Void> drain() {
     if (!serverStopped.get() && draining.compareAndSet(false, true)) {
@@ -282,6 +282,7 @@ public final class LinkedCache implements RangefenceClient {
       node.drain()
           .whenCompleteAsync(
               (_, failure) -> {
+                host.turnUsersAway();
                 if (failure == null) {
                   drained.complete(null);
                 } else {

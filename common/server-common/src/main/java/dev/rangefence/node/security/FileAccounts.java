@@ -6,6 +6,7 @@ import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
+import dev.rangefence.net.internal.UsersFence;
 import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
 import java.lang.System.Logger;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The users of a {@link UsersFile}. The rights that it hands out are live: a user who is removed,
  * or given a new secret, loses them on the connections that are already open too.
+ * Everybody loses them while the {@link UsersFence} finds the list outdated.
  */
 public final class FileAccounts implements Accounts {
   private static final Logger LOG = Log.named(FileAccounts.class.getName());
@@ -53,19 +56,39 @@ public final class FileAccounts implements Accounts {
 
   private final Set<String> names = ConcurrentHashMap.newKeySet();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-  private volatile Map<String, User> present = Map.of();
+  private final UsersFence fence;
+  private volatile UsersFile.Listed present = new UsersFile.Listed(0, new TreeMap<>());
+  private volatile @Nullable KeptFloor keptFloor;
   private @Nullable String textInForce;
   private volatile Optional<String> problem = Optional.empty();
 
-  FileAccounts(Path file) throws IOException {
+  FileAccounts(Path file, UsersFence fence) throws IOException {
     this.file = file;
+    this.fence = fence;
     adopt(UsersFile.read(file));
+  }
+
+  /** Takes the floor from a node's data folder, and has {@link #keepFloor} write it there. */
+  void keepFloorIn(Path dataFolder) throws IOException {
+    keptFloor = new KeptFloor(dataFolder, fence);
+  }
+
+  void keepFloor() throws IOException {
+    KeptFloor kept = keptFloor;
+    if (kept != null) {
+      kept.catchUp();
+    }
+  }
+
+  long keptFloor() {
+    KeptFloor kept = keptFloor;
+    return kept == null ? 0 : kept.value();
   }
 
   @Override
   public Set<Right> rightsOf(Login login) {
     Account account = accountOf(login);
-    return account == null ? Set.of() : account.liveRights;
+    return account == null ? Set.of() : fence.guard(account.liveRights);
   }
 
   @Override
@@ -82,6 +105,7 @@ public final class FileAccounts implements Accounts {
   @Override
   public void onChange(Runnable listener) {
     listeners.add(listener);
+    fence.whenOutdated(listener);
   }
 
   private @Nullable Account accountOf(Login login) {
@@ -90,7 +114,7 @@ public final class FileAccounts implements Accounts {
 
   /** Of the users in force. Any thread may ask. */
   String fingerprint() {
-    return UsersFile.fingerprint(present);
+    return present.fingerprint();
   }
 
   /** Why the file is not in force as it stands. Any thread may ask. */
@@ -114,16 +138,16 @@ public final class FileAccounts implements Accounts {
 
   /** To ignore a file for one mistake would be to ignore its revocations too. */
   private void follow(UsersFile.Contents contents) {
-    Map<String, User> users = contents.users();
+    Map<String, User> users = contents.list().users();
     if (contents.mistakes().isEmpty()) {
       problem = Optional.empty();
     } else {
-      users.replaceAll((name, user) -> user.narrowedBy(present.getOrDefault(name, User.NOBODY)));
+      users.replaceAll((name, user) -> user.narrowedBy(present.users().getOrDefault(name, User.NOBODY)));
       report(
           "the list withdraws rights, but grants none, until this is mended: "
               + contents.mistakes().getFirst());
     }
-    adopt(users);
+    adopt(contents.list());
   }
 
   private void report(String text) {
@@ -133,7 +157,10 @@ public final class FileAccounts implements Accounts {
     problem = Optional.of(text);
   }
 
-  private void adopt(Map<String, User> users) {
+  private void adopt(UsersFile.Listed list) {
+    Map<String, User> users = list.users();
+    // An older list must be fenced before it grants, and a newer one let in after it withdraws.
+    fence.onList(Math.min(list.serial(), present.serial()));
     names.addAll(users.keySet());
     accounts.forEach((credentials, account) -> {
       User now = users.get(credentials.user());
@@ -147,6 +174,7 @@ public final class FileAccounts implements Accounts {
       }
     });
     listeners.forEach(Runnable::run);
-    present = users; // Last, since its fingerprint tells operators that these users are in force.
+    fence.onList(list.serial());
+    present = list; // Last, since its fingerprint tells operators that these users are in force.
   }
 }

@@ -6,6 +6,7 @@ import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Certified;
 import dev.rangefence.net.internal.Pem;
 import dev.rangefence.net.internal.Tls;
+import dev.rangefence.net.internal.UsersFence;
 import dev.rangefence.node.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,8 @@ public record TlsFolder(Path path) {
     require("a " + role.label() + " node", authority(), certificate(), key(), users());
     checkCertificate(role);
     try {
-      return Tls.forNode(authority(), certificate(), key(), new FileAccounts(users()));
+      UsersFence fence = new UsersFence();
+      return Tls.forNode(authority(), certificate(), key(), new FileAccounts(users(), fence), fence);
     } catch (IOException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }

@@ -7,6 +7,7 @@ import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Tls;
+import dev.rangefence.node.StartupException;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -62,6 +63,17 @@ public final class TlsReloader implements AutoCloseable {
     return tls.accounts() instanceof FileAccounts users ? users.problem() : Optional.empty();
   }
 
+  /** Has the node remember in its data folder which lists of users are outdated. */
+  public void keepFloorIn(Path dataFolder) {
+    if (tls.accounts() instanceof FileAccounts users) {
+      try {
+        users.keepFloorIn(dataFolder);
+      } catch (IOException e) {
+        throw new StartupException("cannot use the data folder " + dataFolder + ": " + e, e);
+      }
+    }
+  }
+
   /** Looks at the files again and again, until it is closed. */
   public void start() {
     thread.scheduleWithFixedDelay(this::reloadOrWarn, PERIOD_MILLIS, PERIOD_MILLIS, MILLISECONDS);
@@ -76,9 +88,12 @@ public final class TlsReloader implements AutoCloseable {
   private void reloadOrWarn() {
     try {
       reload();
+      if (tls.accounts() instanceof FileAccounts users) {
+        users.keepFloor();
+      }
       failing = false;
-    } catch (RuntimeException | VirtualMachineError e) {
-      LOG.log(failing ? Level.DEBUG : Level.ERROR, "cannot read " + folder.path(), e);
+    } catch (IOException | RuntimeException | VirtualMachineError e) {
+      LOG.log(failing ? Level.DEBUG : Level.ERROR, "cannot follow " + folder.path(), e);
       failing = true;
     }
   }

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -33,9 +34,11 @@ import java.util.stream.Stream;
  *
  * <p>A word that starts with {@code #} begins a comment. Any other word at the end of a line grants
  * keys, so whatever could be read in two ways is a mistake.
+ *
+ * <p>One comment holds the list's serial number, and a hash of the users that it was given to.
  */
 public final class UsersFile {
-  /** Where a node's HTTP port gives the {@link #fingerprint} of the list that it enforces. */
+  /** Where a node's HTTP port gives the {@link Listed#fingerprint} of the list that it enforces. */
   public static final String PAGE = "/health/users";
 
   private static final String HEADER = "rangefence-users 1";
@@ -43,6 +46,7 @@ public final class UsersFile {
   /** Shows that the file is whole. Nodes may read it in the middle of a copy. */
   private static final String END = "# end";
 
+  private static final Pattern STAMP = Pattern.compile("# serial (\\d{1,18})(?: .*)?");
   private static final Pattern BLANKS = Pattern.compile("\\h+");
 
   // Possessive, or a very long word would overflow the stack.
@@ -57,10 +61,30 @@ public final class UsersFile {
   /**
    * All that a whole file says.
    *
-   * @param users each with no more than every one of its lines clearly grants
+   * @param list each user with no more than every one of its lines clearly grants
    * @param mistakes each names its line
    */
-  record Contents(SortedMap<String, User> users, List<String> mistakes) {}
+  record Contents(Listed list, List<String> mistakes) {}
+
+  /**
+   * One state of a keyring's users.
+   *
+   * @param serial higher for each later state, and 0 in a file that names none
+   */
+  public record Listed(long serial, SortedMap<String, User> users) {
+    /** The same for two lists only if they admit the same. Secrets' hashes keep it from a guess. */
+    public String fingerprint() {
+      return hash(text());
+    }
+
+    private String stamp() {
+      return "# serial " + serial + " for " + hash(linesOf(users)).substring(0, 16) + "\n";
+    }
+
+    private String text() {
+      return HEADER + "\n" + (serial == 0 ? "" : stamp()) + linesOf(users) + END + "\n";
+    }
+  }
 
   /**
    * What is known of one user.
@@ -125,12 +149,17 @@ public final class UsersFile {
   private UsersFile() {}
 
   /** Fails on the first mistake. */
-  public static SortedMap<String, User> read(Path file) throws IOException {
+  public static Listed read(Path file) throws IOException {
     Contents contents = parse(file, textOf(file));
     if (!contents.mistakes().isEmpty()) {
       throw new IOException(contents.mistakes().getFirst());
     }
-    return contents.users();
+    return contents.list();
+  }
+
+  /** Whether the file has a serial, and its users have not been edited by hand since it got that. */
+  public static boolean isStamped(Path file) throws IOException {
+    return textOf(file).contains(read(file).stamp());
   }
 
   /** A comment in another encoding must not void the revocations around it. */
@@ -146,7 +175,14 @@ public final class UsersFile {
     if (header < 0 || end < header) {
       throw new IOException(file + " does not run from '" + HEADER + "' to '" + END + "'");
     }
-    Contents contents = new Contents(new TreeMap<>(), new ArrayList<>());
+    long serial =
+        lines.stream()
+            .map(STAMP::matcher)
+            .filter(Matcher::matches)
+            .mapToLong(stamp -> Long.parseLong(stamp.group(1)))
+            .min()
+            .orElse(0);
+    Contents contents = new Contents(new Listed(serial, new TreeMap<>()), new ArrayList<>());
     for (int index = 0; index < lines.size(); index++) {
       String place = file + ", line " + (index + 1) + ": ";
       String line = lines.get(index);
@@ -154,7 +190,7 @@ public final class UsersFile {
         if (index < header || index > end) {
           contents.mistakes().add(place + "users go between '" + HEADER + "' and '" + END + "'");
         }
-        addLine(line, contents.users(), mistake -> contents.mistakes().add(place + mistake));
+        addLine(line, contents.list().users(), mistake -> contents.mistakes().add(place + mistake));
       }
     }
     return contents;
@@ -207,23 +243,18 @@ public final class UsersFile {
     return URLDecoder.decode(word, UTF_8);
   }
 
-  public static void write(Path file, Map<String, User> users) throws IOException {
-    PrivateFiles.replace(file, format(users));
+  public static void write(Path file, Listed list) throws IOException {
+    PrivateFiles.replace(file, list.text());
   }
 
-  /** The same for two lists only if they admit the same. Secrets' hashes keep it from a guess. */
-  public static String fingerprint(Map<String, User> users) {
-    return hash(format(new TreeMap<>(users)));
-  }
-
-  private static String format(Map<String, User> users) {
-    StringBuilder text = new StringBuilder(HEADER).append('\n');
+  private static String linesOf(SortedMap<String, User> users) {
+    StringBuilder text = new StringBuilder();
     users.forEach((name, user) -> {
       text.append(name + " " + user.rightsText() + " " + String.join(",", user.secretHashes()));
       user.prefixes().forEach(prefix -> text.append(' ').append(URLEncoder.encode(prefix, UTF_8)));
       text.append('\n');
     });
-    return text + END + "\n";
+    return text.toString();
   }
 
   static String hash(String secret) {

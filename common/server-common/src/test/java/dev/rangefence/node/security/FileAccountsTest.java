@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Login;
+import dev.rangefence.net.internal.UsersFence;
 import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileAccountsTest {
+  private final UsersFence fence = new UsersFence();
   private Path file;
   private FileAccounts accounts;
   private Set<Right> open;
@@ -30,9 +33,65 @@ class FileAccountsTest {
   @BeforeEach
   void adaLogsIn(@TempDir Path folder) throws IOException {
     file = folder.resolve("users");
-    UsersFile.write(file, Map.of("ada", User.of(Set.of(Right.READ, Right.WRITE), "first")));
-    accounts = new FileAccounts(file);
+    write(1, Map.of("ada", User.of(Set.of(Right.READ, Right.WRITE), "first")));
+    accounts = new FileAccounts(file, fence);
     open = accounts.rightsOf(new Login("ada", "first"));
+  }
+
+  private void write(long serial, Map<String, User> users) throws IOException {
+    UsersFile.write(file, new UsersFile.Listed(serial, new TreeMap<>(users)));
+  }
+
+  @Test
+  void anOutdatedListAdmitsNobodyUntilItIsReplaced() throws IOException {
+    List<Set<Right>> seen = new ArrayList<>();
+    accounts.onChange(() -> seen.add(Set.copyOf(open)));
+    fence.raiseFloor(2);
+    assertThat(seen).containsExactly(Set.of());
+    assertThat(accounts.rightsOf(new Login("ada", "first"))).isEmpty();
+    assertThat(fence.problem().orElseThrow()).contains("serial 1", "requires 2");
+
+    write(2, Map.of("ada", User.of(Set.of(Right.WRITE), "first")));
+    accounts.reload();
+    assertThat(open).containsExactly(Right.WRITE);
+    assertThat(fence.problem()).isEmpty();
+  }
+
+  @Test
+  void anOlderFileThatIsCopiedBackNeverGrants() throws IOException {
+    write(2, Map.of());
+    accounts.reload();
+    fence.raiseFloor(2);
+    List<Right> seen = new ArrayList<>();
+    accounts.onChange(() -> seen.addAll(open));
+
+    write(1, Map.of("ada", User.of(Set.of(Right.READ), "first")));
+    accounts.reload();
+
+    assertThat(seen).isEmpty();
+    assertThat(open).isEmpty();
+  }
+
+  @Test
+  void aRestartKeepsTheFloor(@TempDir Path data) throws IOException {
+    accounts.keepFloorIn(data);
+    fence.raiseFloor(2);
+    assertThat(accounts.keptFloor()).isZero();
+    accounts.keepFloor();
+
+    FileAccounts restarted = new FileAccounts(file, new UsersFence());
+    restarted.keepFloorIn(data);
+
+    assertThat(restarted.rightsOf(new Login("ada", "first"))).isEmpty();
+  }
+
+  @Test
+  void anEditByHandKeepsTheSerialAndLosesTheStamp() throws IOException {
+    assertThat(UsersFile.isStamped(file)).isTrue();
+    Files.writeString(file, Files.readString(file).replace("read,write", "read"));
+
+    assertThat(UsersFile.read(file).serial()).isOne();
+    assertThat(UsersFile.isStamped(file)).isFalse();
   }
 
   @Test
@@ -44,7 +103,7 @@ class FileAccountsTest {
 
   @Test
   void aNewSecretEndsTheOldOnesConnections() throws IOException {
-    UsersFile.write(file, Map.of("ada", User.of(Set.of(Right.ADMIN), "second")));
+    write(1, Map.of("ada", User.of(Set.of(Right.ADMIN), "second")));
     accounts.reload();
     assertThat(open).isEmpty();
     assertThat(accounts.rightsOf(new Login("ada", "second"))).containsExactly(Right.ADMIN);
@@ -55,7 +114,7 @@ class FileAccountsTest {
     String before = accounts.fingerprint();
     List<Object> seen = new ArrayList<>();
     accounts.onChange(() -> seen.addAll(List.of(Set.copyOf(open), accounts.fingerprint())));
-    UsersFile.write(file, Map.of("ada", User.of(Set.of(Right.WRITE), "first")));
+    write(1, Map.of("ada", User.of(Set.of(Right.WRITE), "first")));
     accounts.reload();
     accounts.reload();
     assertThat(seen).containsExactly(Set.of(Right.WRITE), before);
@@ -167,9 +226,9 @@ class FileAccountsTest {
   @Test
   void anyPrefixIsReadAsItWasWritten() throws IOException {
     List<String> prefixes = List.of("#1", "a #b", "// c", "100%", "{d},e;(f)", "\"g+h'", "/*é");
-    UsersFile.write(file, Map.of("ada", User.of(Set.of(Right.READ), "first").within(prefixes)));
+    write(1, Map.of("ada", User.of(Set.of(Right.READ), "first").within(prefixes)));
 
-    assertThat(UsersFile.read(file).get("ada").prefixes()).isEqualTo(prefixes);
+    assertThat(UsersFile.read(file).users().get("ada").prefixes()).isEqualTo(prefixes);
   }
 
   @Test

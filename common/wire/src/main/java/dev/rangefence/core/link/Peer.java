@@ -36,6 +36,10 @@ public record Peer(
     return new Peer(cluster, id, name, role, rights, user, host, keys);
   }
 
+  public Peer with(Set<Right> others) {
+    return new Peer(cluster, clusterId, name, role, others, user, host, keys);
+  }
+
   /** A peer with every right. */
   public static Peer trusted(String cluster, String name, Role role) {
     return new Peer(cluster, name, role, Set.of(Right.values()));

@@ -33,6 +33,11 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
   Verdict judge(
       Control.Hello hello, @Nullable Protocol<?> protocol, boolean certified, String host) {
     Identity caller = hello.caller();
+    String doubt = caller.role() == Role.CLIENT ? doubtAboutUsers(protocol) : null;
+    if (doubt != null) {
+      // Not a rejection, since other nodes can serve this user, and this one may do so soon.
+      return new TurnedAway(Closure.lost(node.name() + ": " + doubt));
+    }
     Set<Right> rights = rightsOf(hello, certified);
     Login login = caller.role() == Role.CLIENT && security.enabled() ? hello.login() : null;
     if (rights.isEmpty()) {
@@ -81,6 +86,23 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
             host,
             login == null ? Peer.ALL_KEYS : Tls.of(security).accounts().keysOf(login));
     return new Admitted(peer, budgetOf(hello), cluster);
+  }
+
+  /**
+   * A storage node may have been down during a withdrawal, and can give a backup by itself. A cache
+   * server needs no such rule, since it serves no key before the controllers have welcomed it.
+   */
+  private @Nullable String doubtAboutUsers(@Nullable Protocol<?> protocol) {
+    UsersFence fence = Tls.of(security).fence();
+    if (!security.enabled()) {
+      return null;
+    } else if (node.role() == Role.STORAGE
+        && protocol != null
+        && protocol.audience() == Protocol.Audience.MEMBERS
+        && !fence.hasHeardController()) {
+      return "it has not heard from a controller yet whether its list of users is current";
+    }
+    return fence.problem().orElse(null);
   }
 
   private FrameBudget budgetOf(Control.Hello hello) {

@@ -22,6 +22,7 @@ final class Connections {
   private final Set<Channel> strangers = new LinkedHashSet<>();
 
   private int limit = MOST;
+  private boolean peersOnly;
 
   Connections(Role own) {
     this.own = own;
@@ -54,7 +55,19 @@ final class Connections {
     if (!strangers.remove(channel)) {
       return false;
     }
-    return isPeer(caller) || (users.size() < limit - limit / 8 && users.add(channel));
+    return isPeer(caller) || (!peersOnly && users.size() < limit - limit / 8 && users.add(channel));
+  }
+
+  synchronized void admitOnlyPeers() {
+    peersOnly = true;
+  }
+
+  void closeThoseOfUsers() {
+    List<Channel> open;
+    synchronized (this) {
+      open = List.copyOf(users);
+    }
+    open.forEach(Channel::close);
   }
 
   synchronized List<Channel> all() {

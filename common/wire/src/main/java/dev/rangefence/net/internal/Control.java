@@ -10,7 +10,7 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.net.Login;
 import org.jspecify.annotations.Nullable;
 
-/** The transport's own messages, which open and end a link. */
+/** The transport's own messages, which open and end a link, and carry its fence. */
 sealed interface Control {
   /** The call number of the frames that carry them. */
   long CALL = Long.MIN_VALUE;
@@ -55,4 +55,8 @@ sealed interface Control {
   /** Says why the sender is about to close. */
   @Tag(3)
   record Goodbye(Closure why) implements Control {}
+
+  /** The serial of the sender's list of users, and the floor that it knows ({@link UsersFence}). */
+  @Tag(4)
+  record Users(long serial, long floor) implements Control {}
 }

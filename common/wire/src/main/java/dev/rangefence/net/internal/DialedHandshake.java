@@ -201,7 +201,8 @@ public final class DialedHandshake<M> extends Handshake {
       return;
     }
     ClusterId cluster = affiliation.idOfLink(claimed, server);
-    handOver(link, () -> link.identify(server, cluster, version()));
+    UsersGossip gossip = UsersGossip.of(Tls.of(security), me.role(), server, cluster, version());
+    handOver(link, () -> link.identify(server, cluster, version(), gossip));
   }
 
   private Closure wrongRole(String found) {

@@ -30,6 +30,10 @@ public final class NettyServer implements Server, AutoCloseable {
   private NettyServer(Address requested, AccessCheck access, Loops loops) {
     this.access = access;
     this.connections = new Connections(access.node().role());
+    // Their rights are gone already. With no link, clients turn to other servers.
+    if (access.security().enabled()) {
+      Tls.of(access.security()).fence().whenOutdated(connections::closeThoseOfUsers);
+    }
     ClusterQuery.serve(this, loops.next(), access.affiliation());
     listener =
         Sockets.listen(
@@ -53,6 +57,12 @@ public final class NettyServer implements Server, AutoCloseable {
   /** Lowers the limit on connections. Those that are open stay. */
   public void limitConnectionsTo(long most) {
     connections.limitTo(most);
+  }
+
+  /** Ends the links of clients and gateways, and takes no more of them. */
+  public void serveOnlyPeers() {
+    connections.admitOnlyPeers();
+    connections.closeThoseOfUsers();
   }
 
   /** Where it listens. */

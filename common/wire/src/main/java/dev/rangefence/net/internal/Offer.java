@@ -50,7 +50,9 @@ final class Offer<M> {
         link,
         () -> {
           link.chargeTo(caller.budget());
-          link.identify(caller.peer(), caller.cluster(), done.version());
+          UsersGossip gossip =
+              UsersGossip.of(Tls.of(access.security()), access.node().role(), caller.peer(), caller.cluster(), done.version());
+          link.identify(caller.peer(), caller.cluster(), done.version(), gossip);
           link.sendControl(
               Control.callFor(done.version()),
               new Control.Welcome(access.node(), caller.cluster()));

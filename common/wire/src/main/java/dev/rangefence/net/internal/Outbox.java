@@ -1,5 +1,7 @@
 package dev.rangefence.net.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.link.Splices;
 import io.netty.buffer.ByteBuf;
@@ -32,6 +34,21 @@ final class Outbox {
     }
     FrameWriter.append(open, call, codec, message, maxFrameBytes, splices);
     return open.readableBytes();
+  }
+
+  /** Puts a frame ahead of the batch, which must have no gaps. */
+  synchronized <M> void prepend(long call, Codec<M> codec, M message, int maxFrameBytes) {
+    ByteBuf later = take();
+    try {
+      append(call, codec, message, maxFrameBytes);
+      if (later != null) {
+        requireNonNull(batch).writeBytes(later);
+      }
+    } finally {
+      if (later != null) {
+        buffers.giveBack(later);
+      }
+    }
   }
 
   boolean isEmpty() {

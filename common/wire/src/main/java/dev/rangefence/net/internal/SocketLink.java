@@ -47,6 +47,7 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   private @Nullable Peer peer;
   private ClusterVersion peerVersion = ClusterVersion.V0_3;
   private @Nullable ClusterId cluster;
+  private @Nullable UsersGossip gossip;
 
   /** The handshake's deadline, and then the watch on this process's cluster. */
   private Timer watch = Timer.NONE;
@@ -118,9 +119,15 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
   /**
    * Marks the handshake as done, which lets messages out while this process is in {@code cluster}.
    */
-  void identify(Peer peer, @Nullable ClusterId cluster, ClusterVersion version) {
+  void identify(
+      Peer peer, @Nullable ClusterId cluster, ClusterVersion version, @Nullable UsersGossip gossip) {
     this.peerVersion = version;
-    this.peer = peer;
+    this.peer = gossip == null ? peer : gossip.peer();
+    this.gossip = gossip;
+    Control.Users news = gossip == null || wire.outbox().isEmpty() ? null : gossip.news();
+    if (news != null) { // Ahead of what was kept back during the handshake.
+      wire.outbox().prepend(Control.CALL, Control.CODEC, news, Control.MAX_FRAME_BYTES);
+    }
     this.cluster = cluster;
     watch.cancel();
     watch = affiliation.watch(() -> loop.execute(this::isOver));
@@ -192,6 +199,10 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       return;
     }
     try {
+      Control.Users news = gossip == null ? null : gossip.news();
+      if (news != null) {
+        wire.outbox().append(Control.CALL, Control.CODEC, news, Control.MAX_FRAME_BYTES);
+      }
       if (splices != null) {
         splices.open();
       }
@@ -374,9 +385,20 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
       return;
     }
     if (call != Control.CALL) {
+      if (gossip != null) {
+        gossip.onMessage();
+      }
       M message = prepared.take(body);
       receiver.onMessage(call, message == null ? protocol.codec().decode(body) : message);
-    } else if (Control.CODEC.decode(body) instanceof Control.Goodbye goodbye) {
+    } else {
+      onControl(Control.CODEC.decode(body));
+    }
+  }
+
+  private void onControl(Control message) {
+    if (message instanceof Control.Users news && gossip != null) {
+      gossip.onNews(news);
+    } else if (message instanceof Control.Goodbye goodbye) {
       // A request may have been acted on, whatever the peer thought of a later one.
       end(Closure.lost(goodbye.why().reason()));
     } else {

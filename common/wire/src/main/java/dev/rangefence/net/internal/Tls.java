@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The inside of a {@link Security}: TLS contexts, and the accounts or the login. */
 public final class Tls extends Security {
-  public static final Tls OFF = new Tls(null, null, null, Accounts.NONE);
+  public static final Tls OFF = new Tls(null, null, null, Accounts.NONE, new UsersFence());
 
   private volatile @Nullable TlsContexts dialing;
   private volatile @Nullable TlsContexts accepting;
@@ -33,12 +33,15 @@ public final class Tls extends Security {
   private volatile boolean metRareKey;
   private final @Nullable Login login;
   private final Accounts accounts;
+  private final UsersFence fence;
 
   private Tls(
       @Nullable TlsContexts dialing,
       @Nullable TlsContexts accepting,
       @Nullable Login login,
-      Accounts accounts) {
+      Accounts accounts,
+      UsersFence fence) {
+    this.fence = fence;
     this.dialing = dialing;
     this.accepting = accepting;
     this.login = login;
@@ -51,6 +54,12 @@ public final class Tls extends Security {
 
   /** A node, which shows its certificate both ways and lets in the clients of {@code accounts}. */
   public static Tls forNode(Path authority, Path certificate, Path key, Accounts accounts) {
+    return forNode(authority, certificate, key, accounts, new UsersFence());
+  }
+
+  /** The same for accounts that tell {@code fence} which list they enforce. */
+  public static Tls forNode(
+      Path authority, Path certificate, Path key, Accounts accounts, UsersFence fence) {
     boolean rareAuthority = needsJdk(authority);
     boolean onlyJdk = needsJdk(certificate) || rareAuthority;
     SslContextBuilder dialer = dialer(authority);
@@ -67,7 +76,7 @@ public final class Tls extends Security {
     }
     trust(server, authority).clientAuth(ClientAuth.OPTIONAL);
     Tls node =
-        new Tls(new TlsContexts(dialer, onlyJdk), new TlsContexts(server, onlyJdk), null, accounts);
+        new Tls(new TlsContexts(dialer, onlyJdk), new TlsContexts(server, onlyJdk), null, accounts, fence);
     node.hasRareKey = onlyJdk && !rareAuthority;
     return node;
   }
@@ -112,7 +121,7 @@ public final class Tls extends Security {
   /** A client, which checks nodes against {@code authority} and then logs in. */
   public static Tls forClient(Path authority, Login login) {
     boolean onlyJdk = needsJdk(authority);
-    return new Tls(new TlsContexts(dialer(authority), onlyJdk), null, login, Accounts.NONE);
+    return new Tls(new TlsContexts(dialer(authority), onlyJdk), null, login, Accounts.NONE, new UsersFence());
   }
 
   @Override
@@ -148,6 +157,10 @@ public final class Tls extends Security {
 
   public Accounts accounts() {
     return accounts;
+  }
+
+  public UsersFence fence() {
+    return fence;
   }
 
   @Nullable SslContext dialing() {

@@ -74,6 +74,9 @@ final class NodeProcess {
   Path occupy(Path folder) {
     folders.add(DataFolder.occupy(folder, host.identity()));
     folders.getLast().keepIdOf(host.network().affiliation());
+    if (reloader != null) {
+      reloader.keepFloorIn(folder);
+    }
     monitoring.watchDisk(folder);
     return folders.getLast().contents();
   }

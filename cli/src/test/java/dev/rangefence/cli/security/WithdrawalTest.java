@@ -2,7 +2,7 @@ package dev.rangefence.cli.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.cli.security.CacheServerLists.Roll;
+import dev.rangefence.cli.security.Withdrawal.Roll;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.ExpiredServer;
 import dev.rangefence.core.Address;
@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A story has one letter for each question: whether the server then has a lease, or expired. */
-class CacheServerListsTest {
+class WithdrawalTest {
   private static final Address ADDRESS = Address.loopback(7501);
 
   private int asked;
@@ -23,7 +23,7 @@ class CacheServerListsTest {
   void aServerIsNamedWheneverItJoinsAgain(String story) {
     Roll roll = Roll.take(() -> status(story), () -> expired(story));
 
-    assertThat(roll).isNotNull().matches(CacheServerListsTest::namesIt);
+    assertThat(roll).isNotNull().matches(WithdrawalTest::namesIt);
   }
 
   @ParameterizedTest
