@@ -111,10 +111,12 @@ record Redis(int port, Access access, Queue<Wire> idle) implements Door {
 
   /** Returns the reply to EXEC. */
   private static List<String> transact(Wire wire, List<List<String>> commands) throws IOException {
-    StringBuilder text = new StringBuilder(encode(List.of("MULTI")));
+    StringBuilder text =
+        new StringBuilder(encode(List.of("CLIENT", "SETINFO", "LIB-NAME", "audit")));
+    text.append(encode(List.of("MULTI")));
     commands.forEach(command -> text.append(encode(command)));
     wire.send(text + encode(List.of("EXEC")));
-    for (int i = 0; i <= commands.size(); i++) {
+    for (int i = 0; i < commands.size() + 2; i++) {
       wire.reply();
     }
     return wire.reply();

@@ -6,13 +6,13 @@ const library = pathToFileURL(require.resolve("rangefence"));
 
 /** @param {import("rangefence").Reader} view */
 async function walk(view, group) {
-  const second = await view.get(`{b${group}}`);
+  const second = await view.entry(`{b${group}}`);
   await new Promise(setImmediate);
   const fronted = process.env.SOAK_FRONTED ? [0, 1] : [];
   const [first, listing, entries] = await Promise.all([
-    view.get(`{a${group}}`),
+    view.entry(`{a${group}}`),
     view.list(`{a${group}}/`),
-    view.getAll(fronted.map((parity) => `sql/counters/${group}/${parity}`)),
+    view.entries(fronted.map((parity) => `sql/counters/${group}/${parity}`)),
   ]);
   const rows = entries.flatMap((it) => (it.found ? JSON.parse(it.value) : [])).map((it) => it.n);
   return [Number(first.value), Number(second.value), listing.names, fronted.length ? rows : null];

@@ -13,6 +13,12 @@ export interface Entry {
   readonly found: boolean;
 }
 
+/** The entry of a key that has a value. */
+export interface Found extends Entry {
+  readonly value: Buffer;
+  readonly found: true;
+}
+
 /** A gateway of 0.4.1 still gives a fronted key with no rows the value []. */
 function hasNoRows(value: Buffer | null, version: Version): boolean {
   return value?.length === 2 && BigInt(version) >> 59n === 0b1110n;

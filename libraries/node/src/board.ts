@@ -13,7 +13,6 @@ const scratch = Buffer.alloc(256 * NOTICE_BYTES);
 const notices = Array.from({ length: 256 }, (_, i) =>
   scratch.subarray(i * NOTICE_BYTES, (i + 1) * NOTICE_BYTES),
 );
-const files = new FinalizationRegistry(closeSync);
 
 /** Until when the leases of one link run, by each of the gateway's clocks. */
 export interface Term {
@@ -33,7 +32,8 @@ export function wordOf(bytes: Buffer, index: number): number {
 export class Board {
   readonly recalled = new Set<number>();
   readonly #terms = new Map<number, Term>();
-  #file: number | null;
+  #file: number | null = null;
+  #ended = false;
   #position: number;
 
   /** Throws unless this process sees the very file that the gateway writes. */
@@ -41,6 +41,12 @@ export class Board {
     readonly name: string,
     readonly start: number,
   ) {
+    this.#position = start;
+    this.#open();
+  }
+
+  #open(): number {
+    const { name } = this;
     const path = name.split(":").slice(2).join(":");
     const isIt = ({ dev, ino }: { dev: bigint; ino: bigint }): boolean =>
       name === `${BigInt.asUintN(64, dev)}:${BigInt.asUintN(64, ino)}:${path}`;
@@ -48,22 +54,27 @@ export class Board {
       throw new Error(`${path} is not the gateway's file`);
     }
     this.#file = openSync(path, constants.O_RDONLY | constants.O_NONBLOCK);
-    this.#position = start;
-    files.register(this, this.#file, this);
     if (!isIt(fstatSync(this.#file, { bigint: true }))) {
       this.end();
+      throw new Error(`${path} is not the gateway's file`);
     }
+    return this.#file;
   }
 
   get ended(): boolean {
-    return this.#file === null;
+    return this.#ended;
   }
 
   end(): void {
+    this.#ended = true;
+    this.close();
+  }
+
+  /** Closes the file until the next `catchUp`. */
+  close(): void {
     const file = this.#file;
     this.#file = null;
     if (file !== null) {
-      files.unregister(this);
       closeSync(file);
     }
   }
@@ -81,8 +92,8 @@ export class Board {
 
   /** Says whether it has applied every notice that was published before this call. */
   catchUp(): boolean {
-    for (let ahead = 2; this.#file !== null; ahead = notices.length) {
-      const count = this.#readAhead(this.#file, ahead);
+    for (let ahead = 2; !this.#ended; ahead = notices.length) {
+      const count = this.#readAhead(ahead);
       for (let i = 0; i < count; i++, this.#position++) {
         const notice = notices[i];
         if (crc32(notice) !== WHOLE) {
@@ -108,9 +119,10 @@ export class Board {
     return false;
   }
 
-  #readAhead(file: number, count: number): number {
+  #readAhead(count: number): number {
     const offset = (this.#position % NOTICES) * NOTICE_BYTES;
     try {
+      const file = this.#file ?? this.#open();
       return Math.floor(readSync(file, scratch, 0, count * NOTICE_BYTES, offset) / NOTICE_BYTES);
     } catch {
       return 0;

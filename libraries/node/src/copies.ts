@@ -27,7 +27,7 @@ interface Offer {
   readonly table: Buffer;
   readonly user: string;
   readonly sent: Times;
-  readonly isStillLoggedIn: () => boolean;
+  readonly link: Omit<Replied, "reply">;
 }
 
 interface Copy {
@@ -192,11 +192,18 @@ export class Copies {
       const uses = String(Math.min(this.#uses, 1_000_000));
       this.#uses = 0;
       try {
-        const { reply: leased, isStillLoggedIn } = await send([`${verb}.SUBLET`, uses, ...words]);
+        const { reply: leased, ...link } = await send([`${verb}.SUBLET`, uses, ...words]);
         const [reply, name, table, user] = leased as [unknown, Buffer | null, Buffer, Buffer];
-        const offer = name && { name: String(name), table, user: String(user), sent, isStillLoggedIn };
-        const keep: Asked["keep"] = (clauses, answers) =>
-          offer ? this.#keep(offer, clauses, answers) : this.#doWithout();
+        const offer = name && { name: String(name), table, user: String(user), sent, link };
+        const keep: Asked["keep"] = (clauses, answers) => {
+          if (offer) {
+            this.#keep(offer, clauses, answers);
+            link.onLogout(this.#closeIfUnused);
+            this.#closeIfUnused();
+          } else {
+            this.#doWithout();
+          }
+        };
         return { reply, keep };
       } catch (error) {
         if (!(error instanceof ReadError && error.message.startsWith("ERR unknown command"))) {
@@ -207,6 +214,13 @@ export class Copies {
     }
     return { reply: (await send([verb, ...words])).reply, keep() {} };
   }
+
+  /** No copy counts until the next reply, so a closed connection or pool leaves no file open. */
+  readonly #closeIfUnused = (): void => {
+    if (this.#shelf?.isStillLoggedIn() === false) {
+      this.#shelf.board.close();
+    }
+  };
 
   #doWithout(): void {
     this.#shelf?.board.end();
@@ -222,7 +236,7 @@ export class Copies {
       return;
     }
     shelf.sent = offer.sent;
-    shelf.isStillLoggedIn = offer.isStillLoggedIn;
+    shelf.isStillLoggedIn = offer.link.isStillLoggedIn;
     shelf.theirs = {
       monotonic: wordOf(table, 1) + ROUNDING_MILLIS,
       wall: wordOf(table, 2) + ROUNDING_MILLIS,

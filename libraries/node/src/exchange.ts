@@ -35,6 +35,9 @@ export interface Replied {
 
   /** False once the socket that brought the reply has gone. The next may be another user's. */
   readonly isStillLoggedIn: () => boolean;
+
+  /** Has the listener run once, when that socket goes. It is kept only once. */
+  readonly onLogout: (listener: () => void) => void;
 }
 
 /** A command's own reply, or else why there is none, and what that means for a write. */
@@ -91,7 +94,11 @@ async function ask(connection: Connection, words: Key[], timeout: number): Promi
     const reply = await connection.sendCommand(words, options);
     const watchdog = Watchdog.of(connection);
     const { changes } = watchdog;
-    return { reply, isStillLoggedIn: () => connection.isReady && watchdog.changes === changes };
+    return {
+      reply,
+      isStillLoggedIn: () => connection.isReady && watchdog.changes === changes,
+      onLogout: (listener) => watchdog.onChange.add(listener),
+    };
   } catch (cause) {
     return { cause: cause as Error, outcome: outcomeOf(cause, connection) };
   }
@@ -134,6 +141,7 @@ export class Watchdog {
   static readonly #all = new WeakMap<Connection, Watchdog>();
   replies = 0;
   changes = 0;
+  readonly onChange = new Set<() => void>();
   #inHandshake = false;
   #probing = false;
   #onSlowHandshake: (() => void) | undefined;
@@ -147,6 +155,10 @@ export class Watchdog {
     for (const event of ["connect", "ready", "end", errorMonitor]) {
       connection.on(event, () => {
         this.changes++;
+        for (const listener of this.onChange) {
+          listener();
+        }
+        this.onChange.clear();
         this.#inHandshake = event === "connect";
         clearTimeout(this.#handshakeLimit);
         if (this.#inHandshake && this.#onSlowHandshake) {

@@ -1,4 +1,4 @@
-export { type Entry, type Key, Listing, type Version } from "./answers.js";
+export { type Entry, type Found, type Key, Listing, type Version } from "./answers.js";
 export { Batch, type Condition } from "./batch.js";
 export { Client, type ClientOptions } from "./client.js";
 export * from "./errors.js";

@@ -3,6 +3,7 @@ import {
   type Answer,
   type Entry,
   entryOf,
+  type Found,
   type Key,
   type KeyAnswer,
   type ListAnswer,
@@ -57,11 +58,21 @@ function clausesOf(kind: Kind, names: Iterable<Key>): Clause[] {
 
 /** A client or a snapshot. All that one call returns is as of one instant. */
 export abstract class Reader {
-  async get(key: Key): Promise<Entry> {
+  /** Gives null if the key has no value. */
+  async get(key: Key): Promise<Found | null> {
     return (await this.getAll([key]))[0];
   }
 
-  async getAll(keys: Iterable<Key>): Promise<Entry[]> {
+  async getAll(keys: Iterable<Key>): Promise<(Found | null)[]> {
+    return (await this.entries(keys)).map((entry) => (entry.found ? (entry as Found) : null));
+  }
+
+  /** For a write: it also gives the version of a key that has no value. */
+  async entry(key: Key): Promise<Entry> {
+    return (await this.entries([key]))[0];
+  }
+
+  async entries(keys: Iterable<Key>): Promise<Entry[]> {
     const clauses = clausesOf("GET", keys);
     const found = await this.answer(clauses);
     return clauses.map(({ id }) => entryOf(found.get(id) as KeyAnswer));

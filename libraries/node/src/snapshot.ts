@@ -1,5 +1,5 @@
-import { type Answer, answerOf, type Entry, isSame, type Key, type Listing } from "./answers.js";
-import type { Copies, Send, Sight } from "./copies.js";
+import { type Answer, answerOf, type Entry, type Found, isSame, type Key, type Listing } from "./answers.js";
+import type { Copies, Send } from "./copies.js";
 import { ReadError } from "./errors.js";
 import { type Answers, type Clause, distinct, type ListOptions, Reader, wordsOf } from "./reader.js";
 import { Rejections } from "./rejections.js";
@@ -28,14 +28,14 @@ class Seen {
   /** All are of one instant, except for the doubted. */
   answers: Answers = new Map();
 
-  /** Of that instant: the latest step's, or else the snapshot's start. */
-  sight: Sight | null;
+  /** From before that instant: the latest step's, or else the snapshot's start. */
+  mark: number;
 
   constructor(
     readonly copies: Copies,
     readonly send: Send,
   ) {
-    this.sight = copies.sight(copies.mark());
+    this.mark = copies.mark();
   }
 
   /** Takes what copies can answer, and says whether all these are known now. */
@@ -43,10 +43,15 @@ class Seen {
     if (this.doubted.length > 0) {
       return false;
     }
+    if (clauses.every(({ id }) => this.answers.has(id))) {
+      return true;
+    }
+    // Each time anew, since the user's rights may have been withdrawn after the instant.
+    const sight = this.copies.sight(this.mark);
     let all = true;
     for (const clause of clauses) {
       if (!this.answers.has(clause.id)) {
-        const answer = this.sight?.find(clause.id);
+        const answer = sight?.find(clause.id);
         if (answer) {
           this.answers.set(clause.id, answer);
           this.local.push(clause);
@@ -79,8 +84,9 @@ class Seen {
     });
     this.token = token;
     this.remote.push(...part);
-    this.sight = this.copies.sight(mark);
-    const outlasts = ({ id }: Clause): boolean => this.sight?.find(id) === before.get(id);
+    this.mark = mark;
+    const sight = this.copies.sight(mark);
+    const outlasts = ({ id }: Clause): boolean => sight?.find(id) === before.get(id);
     this.doubted = [...this.doubted.slice(again.length), ...this.local.filter((it) => !outlasts(it))];
     this.local = this.local.filter(outlasts);
     if (earlier || again.some(({ id }, i) => !isSame(before.get(id) as Answer, added[i]))) {
@@ -105,12 +111,20 @@ class Snapshot extends Reader {
     this.#seen = seen;
   }
 
-  override get(key: Key): Promise<Entry> {
+  override get(key: Key): Promise<Found | null> {
     return mayGoUnheard(super.get(key));
   }
 
-  override getAll(keys: Iterable<Key>): Promise<Entry[]> {
+  override getAll(keys: Iterable<Key>): Promise<(Found | null)[]> {
     return mayGoUnheard(super.getAll(keys));
+  }
+
+  override entry(key: Key): Promise<Entry> {
+    return mayGoUnheard(super.entry(key));
+  }
+
+  override entries(keys: Iterable<Key>): Promise<Entry[]> {
+    return mayGoUnheard(super.entries(keys));
   }
 
   override list(prefix: Key, options?: ListOptions): Promise<Listing> {

@@ -25,7 +25,7 @@ const client = new Client(pool, PATIENT);
 
 async function putAll(keys: Key[], value: string | Buffer): Promise<void> {
   const batch = new Batch();
-  for (const [i, entry] of (await client.getAll(keys)).entries()) {
+  for (const [i, entry] of (await client.entries(keys)).entries()) {
     batch.put(keys[i], value, { ifVersion: entry.version });
   }
   await client.commit(batch);
@@ -60,19 +60,19 @@ test("the README runs", async () => {
   execFileSync("node", ["--input-type=module"], {
     input: blocks.map((it) => it[1]).join(""),
   });
-  equal(String((await client.get("{shop}/owner")).value), "bo");
+  equal(String((await client.entry("{shop}/owner")).value), "bo");
 });
 
 test("a version holds once", async () => {
-  const absent = await client.get("{once}");
+  const absent = await client.entry("{once}");
   const granted = await client.put("{once}", "", { ifVersion: absent.version });
   const entry = { value: Buffer.alloc(0), version: granted };
-  deepEqual(await client.getAll(["{once}", Buffer.from("{once}")]), [entry, entry]);
+  deepEqual(await client.entries(["{once}", Buffer.from("{once}")]), [entry, entry]);
   await client.delete("{once}", { ifVersion: granted });
   for (const ifVersion of [absent.version, granted]) {
     await rejects(client.put("{once}", "again", { ifVersion }), ConflictError);
   }
-  equal((await client.get("{once}")).value, null);
+  equal((await client.entry("{once}")).value, null);
 });
 
 test("any bytes come back", async () => {
@@ -80,17 +80,17 @@ test("any bytes come back", async () => {
   const value = Buffer.from(Array.from({ length: 256 }, (_, i) => i));
   await putAll([key, "{bytes}/é "], value);
   const all = await client.list("{bytes}");
-  deepEqual((await client.get(all.rawKeys[1])).value, value);
+  deepEqual((await client.entry(all.rawKeys[1])).value, value);
   throws(() => all.keys, TypeError);
   const texts = await client.list("{bytes}/", { values: true });
   deepEqual(texts.names, ["é "]);
-  deepEqual(texts.entries.get("{bytes}/é "), await client.get("{bytes}/é "));
+  deepEqual(texts.entries.get("{bytes}/é "), await client.entry("{bytes}/é "));
 });
 
 test("a batch applies whole or not at all", async () => {
   const before = await client.list("{batch}/table/");
   await putAll(["{batch}/table/a"], "1");
-  const { version } = await client.get("{batch}/schema");
+  const { version } = await client.entry("{batch}/schema");
   for (const batch of [new Batch().checkUnchanged(before), new Batch().checkEmpty(before.prefix)]) {
     batch.put("{batch}/schema", "x", { ifVersion: version });
     await rejects(client.commit(batch), ConflictError);
@@ -104,13 +104,13 @@ test("a long listing comes whole, and can be read in a snapshot", async () => {
     await putAll(keys.slice(start, start + 500), String(start));
   }
   const found = await client.snapshot(async (view) =>
-    view.getAll((await view.list("{long}")).keys),
+    view.entries((await view.list("{long}")).keys),
   );
   deepEqual(
     found.map(({ value }) => Number(value)),
     keys.map((_, i) => i - (i % 500)),
   );
-  await rejects(client.getAll(keys), /limit is 1024/);
+  await rejects(client.entries(keys), /limit is 1024/);
 });
 
 test("a change between steps runs the function again, even if it swallows the error", async () => {
@@ -119,7 +119,7 @@ test("a change between steps runs the function again, even if it swallows the er
     const values: string[] = [];
     for (const name of "abc") {
       await putAll(["{steps}a", "{steps}b", "{steps}c"], String(++writes));
-      values.push(await view.get(`{steps}${name}`).then(({ value }) => String(value), String));
+      values.push(await view.entry(`{steps}${name}`).then(({ value }) => String(value), String));
     }
     return values;
   });
@@ -139,7 +139,7 @@ function rerunInAProcess(key: string, rest: (view: Reader) => Promise<unknown>):
     const client = new Client(redis);
     let runs = 0;
     await client.snapshot(async (view) => {
-      const { version } = await view.get("${key}");
+      const { version } = await view.entry("${key}");
       if (runs++ === 0) await client.put("${key}", "", { ifVersion: version });
       await (${rest})(view);
     });
@@ -151,9 +151,9 @@ function rerunInAProcess(key: string, rest: (view: Reader) => Promise<unknown>):
 test("a rerun does not end the process over reads that are not awaited yet", () => {
   rerunInAProcess("{unheard}", async (view) => {
     for (const call of [
-      view.get("a"),
-      view.get("b"),
-      view.getAll(["c"]),
+      view.entry("a"),
+      view.entry("b"),
+      view.entries(["c"]),
       view.list("{d}"),
       view.listAll(["{e}"]),
     ]) {
@@ -164,7 +164,7 @@ test("a rerun does not end the process over reads that are not awaited yet", () 
 
 test("a rerun does not end the process over the function's own promises", () => {
   rerunInAProcess("{unheard-helper}", async (view) => {
-    for (const call of ["a", "b"].map(async (key) => (await view.get(key)).value)) {
+    for (const call of ["a", "b"].map(async (key) => (await view.entry(key)).value)) {
       await call;
     }
   });
@@ -174,12 +174,12 @@ test("a rerun does not end the process over helpers that wrap the error, clean u
   rerunInAProcess("{unheard-late}", async (view) => {
     const pause = () => new Promise((resolve) => setTimeout(resolve, 100));
     for (const call of [
-      view.get("a"),
-      view.get("b").catch((cause) => Promise.reject(new Error("wrapped", { cause }))),
-      view.get("c").finally(pause),
-      Promise.all([view.get("d"), view.get("e")]),
-      Promise.any([view.get("d"), view.get("e")]),
-      pause().then(() => view.get("f")),
+      view.entry("a"),
+      view.entry("b").catch((cause) => Promise.reject(new Error("wrapped", { cause }))),
+      view.entry("c").finally(pause),
+      Promise.all([view.entry("d"), view.entry("e")]),
+      Promise.any([view.entry("d"), view.entry("e")]),
+      pause().then(() => view.entry("f")),
     ]) {
       await call;
     }
@@ -190,8 +190,8 @@ test("a rerun does not end the process over a helper whose error names no cause"
   todo: "it is like any other",
 }, () => {
   rerunInAProcess("{unheard-replaced}", async (view) => {
-    const second = view.get("b").catch(() => Promise.reject(new Error("replaced")));
-    await view.get("a");
+    const second = view.entry("b").catch(() => Promise.reject(new Error("replaced")));
+    await view.entry("a");
     await second;
   });
 });
@@ -204,7 +204,7 @@ test("a rerun does not end the process over helpers that read on after the funct
     import { createClient } from "redis";
     const redis = await createClient({ url: process.env.GATEWAY_URL }).connect();
     const walk = async (view, depth) => {
-      await view.get("{early}" + depth);
+      await view.entry("{early}" + depth);
       for (const call of depth > 0 ? [walk(view, depth - 1), walk(view, depth - 1)] : []) await call;
       return true;
     };
@@ -218,7 +218,7 @@ test("a rerun does not end the process over helpers that read on after the funct
 
 test("a rejection of the function's own still ends the process, also in a rerun", () => {
   const careless = (view: Reader) =>
-    view.get("a").catch(() => void Promise.reject(new Error("the function's own")));
+    view.entry("a").catch(() => void Promise.reject(new Error("the function's own")));
   throws(() => rerunInAProcess("{unheard-own}", careless), /Error: the function's own/);
 });
 
@@ -229,7 +229,7 @@ test("a rejection of other code, which a failing helper lets run, ends the proce
       release = resolve;
     });
     void lock.then(() => Promise.reject(new Error("another job's")));
-    return view.get("a").catch(release);
+    return view.entry("a").catch(release);
   };
   throws(() => rerunInAProcess("{unheard-lock}", releasing), /another job's/);
 });
@@ -248,7 +248,7 @@ function failInAProcess(use: (client: Client) => Promise<unknown>): string {
 test("a failed step fails the snapshot, and not the process", () => {
   const inTurn = (failing: Client) =>
     failing.snapshot(async (view) => {
-      for (const call of ["a", "b"].map(async (key) => view.get(key))) {
+      for (const call of ["a", "b"].map(async (key) => view.entry(key))) {
         await call;
       }
     });
@@ -258,7 +258,7 @@ test("a failed step fails the snapshot, and not the process", () => {
 test("the caller's own rejection ends the process, though a read has just failed", () => {
   const caller = async (failing: Client) => {
     const careless = async () => {
-      await failing.snapshot((view) => view.get("a")).catch(String);
+      await failing.snapshot((view) => view.entry("a")).catch(String);
       throw new Error("the caller's own");
     };
     void careless();
@@ -270,8 +270,8 @@ test("a failed step fails the snapshot even if the function never awaits it", ()
   const deaf = (failing: Client) =>
     failing.snapshot(async (view) => {
       const bans: unknown[] = [];
-      view.get("ban").then((ban) => bans.push(ban));
-      await view.get("optional").catch(String);
+      view.entry("ban").then((ban) => bans.push(ban));
+      await view.entry("optional").catch(String);
       return bans.length === 0;
     });
   match(failInAProcess(deaf), /^ReadError/);
@@ -280,9 +280,9 @@ test("a failed step fails the snapshot even if the function never awaits it", ()
 test("a failed step fails no snapshot whose function handles it some turns later", () => {
   const slow = (failing: Client) =>
     failing.snapshot(async (view) => {
-      const derived = view.get("a").then(String);
-      await view.get("b").catch(String);
-      await view.get("c").catch(String);
+      const derived = view.entry("a").then(String);
+      await view.entry("b").catch(String);
+      await view.entry("c").catch(String);
       return derived.catch(() => "handled");
     });
   equal(failInAProcess(slow), "handled");
@@ -292,7 +292,7 @@ test("a library that puts process.emit back does not bring the exit back", () =>
   const twice = async (failing: Client) => {
     const emit = process.emit;
     for (let round = 0; round < 2; round++) {
-      await failing.snapshot((view) => ["a", "b"].map(async (it) => view.get(it))[0]).catch(String);
+      await failing.snapshot((view) => ["a", "b"].map(async (it) => view.entry(it))[0]).catch(String);
       await new Promise(setImmediate);
       process.emit = emit;
     }
@@ -303,14 +303,14 @@ test("a library that puts process.emit back does not bring the exit back", () =>
 
 test("a read that fails after its function has returned is not hushed up", () => {
   const hasty = (failing: Client) =>
-    failing.snapshot(async (view) => void view.get("ban").then(String));
+    failing.snapshot(async (view) => void view.entry("ban").then(String));
   throws(() => failInAProcess(hasty), /ReadError/);
 });
 
 test("the failure of a caller that awaits a late read is not hushed up", () => {
   const caller = async (failing: Client) => {
     const main = async () => {
-      const [read] = await failing.snapshot(async (view) => [view.get("a").then(String)]);
+      const [read] = await failing.snapshot(async (view) => [view.entry("a").then(String)]);
       await read;
     };
     process.removeAllListeners("warning");
@@ -324,18 +324,18 @@ test("a failed read ends no process while a helper is still cleaning up after it
 }, () => {
   const slow = (failing: Client) =>
     failing.snapshot(async (view) => {
-      view.get("a").finally(() => new Promise((resolve) => setTimeout(resolve, 100)));
-      return view.get("b").catch(() => "alive");
+      view.entry("a").finally(() => new Promise((resolve) => setTimeout(resolve, 100)));
+      return view.entry("b").catch(() => "alive");
     });
   equal(failInAProcess(slow), "alive");
 });
 
 test("a failed snapshot that nobody awaits still ends the process", () => {
   for (const careless of [
-    async (failing: Client) => void failing.snapshot((view) => view.get("a")),
+    async (failing: Client) => void failing.snapshot((view) => view.entry("a")),
     async (failing: Client) =>
       void failing.snapshot((view) =>
-        view.get("a").catch((cause) => Promise.reject(new Error("wrapped", { cause }))),
+        view.entry("a").catch((cause) => Promise.reject(new Error("wrapped", { cause }))),
       ),
   ]) {
     throws(() => failInAProcess(careless), /ReadError/);
@@ -358,7 +358,7 @@ test("a fronted key is found only if it has rows, and a stored [] is a value", a
       isOpen: { value: true },
       sendCommand: { value: async () => [[value, Buffer.from(version)]] },
     });
-    const entry = await new Client(gateway, { copyMemory: 0 }).get("key");
+    const entry = await new Client(gateway, { copyMemory: 0 }).entry("key");
     equal(entry.found, found);
     deepEqual(entry, { value: found ? value : null, version });
   }
@@ -391,7 +391,7 @@ test("calls side by side share a round trip", async () => {
   });
   await counting.snapshot((view) =>
     Promise.all([
-      view.get("{side}a").then(() => view.getAll(["{side}b"])),
+      view.entry("{side}a").then(() => view.entries(["{side}b"])),
       view.listAll(["{side}/c"]).then(() => view.list("{side}/d")),
     ]),
   );
@@ -400,20 +400,20 @@ test("calls side by side share a round trip", async () => {
 
 test("a lost reply is unknown, and no conflict", async (t) => {
   const relayed = await losingReplyTo(t, "RF.CAS", true);
-  const { version } = await relayed.get("{lost}");
+  const { version } = await relayed.entry("{lost}");
   await rejects(relayed.put("{lost}", "editor", { ifVersion: version }), UnknownOutcomeError);
-  equal(String((await relayed.get("{lost}")).value), "editor");
+  equal(String((await relayed.entry("{lost}")).value), "editor");
 });
 
 test("a read that gets no reply ends", async (t) => {
-  await rejects((await losingReplyTo(t, "RF.READ", false)).get("{silent}"), ReadError);
+  await rejects((await losingReplyTo(t, "RF.READ", false)).entry("{silent}"), ReadError);
 });
 
 test("with no connection, a write is refused and a read fails", async () => {
   const closed = new Client(createClient({ url }));
   await rejects(closed.put("key", "value", { ifVersion: "1" }), RefusedError);
   await rejects(
-    closed.snapshot((view) => view.get("key")),
+    closed.snapshot((view) => view.entry("key")),
     ReadError,
   );
 });
@@ -426,14 +426,25 @@ test("a keyPrefix is refused, since tenants would share their keys", () => {
 });
 
 test("mistakes get clear errors", async () => {
-  const { version } = await client.get("{wrong}");
+  const { version } = await client.entry("{wrong}");
   const twoTags = new Batch().put("{wrong}", "", { ifVersion: version }).check("{other}", version);
   await rejects(client.commit(twoTags), RefusedError);
   await rejects(client.put("{wrong}", null as never, { ifVersion: version }), TypeError);
-  await rejects(client.get("{wrong}\ud800"), /surrogate/);
-  await rejects(client.getAll("{wrong}"), /several keys/);
+  await rejects(client.entry("{wrong}\ud800"), /surrogate/);
+  await rejects(client.entries("{wrong}"), /several keys/);
   await rejects(client.list("no-braces/"), ReadError);
-  await rejects((await client.snapshot(async (view) => view)).get("{wrong}"), /has ended/);
-  deepEqual(await client.getAll([]), []);
-  equal((await client.get("{wrong}")).value, null);
+  await rejects((await client.snapshot(async (view) => view)).entry("{wrong}"), /has ended/);
+  deepEqual(await client.entries([]), []);
+  equal((await client.entry("{wrong}")).value, null);
+});
+
+test("a missing key is false, also in a snapshot", async () => {
+  await putAll(["{null}empty"], "");
+  const check = async (from: Reader): Promise<void> => {
+    equal(await from.get("{null}none"), null);
+    equal((await from.get("{null}empty"))?.value.length, 0);
+    deepEqual((await from.getAll(["{null}none", "{null}empty"])).map(Boolean), [false, true]);
+  };
+  await check(client);
+  await client.snapshot(check);
 });

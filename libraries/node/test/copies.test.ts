@@ -111,7 +111,7 @@ class Gateway extends EventEmitter {
 }
 
 async function text(from: Reader, key: string): Promise<string> {
-  return String((await from.get(key)).value);
+  return String((await from.entry(key)).value);
 }
 
 /** The client has a copy of a. */
@@ -127,7 +127,7 @@ test("a client that connects again keeps its copies only as the same user", asyn
   const [gateway, client] = await holding(t);
   const asks = async (key: string): Promise<boolean> => {
     const before = gateway.commands.length;
-    await client.get(key);
+    await client.entry(key);
     return gateway.commands.length > before;
   };
   gateway.emit("connect");
@@ -148,14 +148,14 @@ test("real copies answer until a write recalls them, and no caller can change th
   const send = t.mock.method(redis, "sendCommand");
   const read = (): Promise<unknown> =>
     client.snapshot(async (view) => {
-      const [{ value }, listing] = await Promise.all([view.get("{copies}/a"), view.list("{copies}/")]);
+      const [{ value }, listing] = await Promise.all([view.entry("{copies}/a"), view.list("{copies}/")]);
       const seen = [value?.toString(), listing.keys, listing.names.splice(0)];
       value?.fill(0);
       listing.rawKeys[0]?.fill(0);
       return seen;
     });
   for (const value of ["1", "2"]) {
-    await client.put("{copies}/a", value, { ifVersion: (await client.get("{copies}/a")).version });
+    await client.put("{copies}/a", value, { ifVersion: (await client.entry("{copies}/a")).version });
     // A gateway that acknowledges a recall late gets no lease for up to 10 s.
     const end = performance.now() + 60_000;
     for (let local = 0; local < 2; ) {
@@ -208,11 +208,11 @@ test("a copy outlasts other recalls, and is extended", async (t) => {
 });
 
 const IN_TRANSIT: Record<string, (gateway: Gateway, client: Client) => unknown> = {
-  "its recall": (gateway, client) => [gateway.write("new", "b"), client.get("a")],
+  "its recall": (gateway, client) => [gateway.write("new", "b"), client.entry("a")],
   "its lapse": (gateway) => (gateway.monotonic += 500),
   "a newer board": (gateway, client) => {
     gateway.publish(ALL_ENDED);
-    return client.get("c");
+    return client.entry("c");
   },
 };
 
@@ -235,7 +235,7 @@ for (const why of ["remote", "replaced", "of the last release"]) {
     }
     gateway.knowsLeases = why !== "of the last release";
     const client = new Client(gateway);
-    await client.get("a");
+    await client.entry("a");
     gateway.write("new", "a");
     equal(await text(client, "a"), "new");
     deepEqual(gateway.commands.at(-1), ["RF.READ", "GET", "a"]);
@@ -249,7 +249,7 @@ for (const fetchedMeanwhile of [false, true]) {
       const first = await text(view, "a");
       if (first === "old") {
         gateway.write("new", "a", "b");
-        await (fetchedMeanwhile && client.get("b"));
+        await (fetchedMeanwhile && client.entry("b"));
       }
       return [first, await text(view, "b")];
     });
@@ -261,7 +261,7 @@ test("a snapshot takes no copy that is newer than its last step", async (t) => {
   const [gateway, client] = await holding(t);
   gateway.inTransit = () => {
     gateway.write("new", "b", "c");
-    return client.get("c");
+    return client.entry("c");
   };
   const both = await client.snapshot(async (view) => [await text(view, "b"), await text(view, "c")]);
   deepEqual(both, ["new", "new"]);
@@ -270,7 +270,7 @@ test("a snapshot takes no copy that is newer than its last step", async (t) => {
 test("a conflict has the key read again", async (t) => {
   const [gateway, client] = await holding(t);
   await rejects(client.put("a", "", { ifVersion: "1" }), ConflictError);
-  await client.get("a");
+  await client.entry("a");
   equal(gateway.commands.length, 2);
 });
 
@@ -279,9 +279,38 @@ test("the oldest copies leave at the limit", async (t) => {
   const client = new Client(gateway, { copyMemory: 100_000 });
   const keys = Array.from({ length: 100 }, (_, i) => String(i));
   gateway.write("x".repeat(10_000), ...keys);
-  await client.getAll(keys);
-  await client.getAll(keys.slice(-9));
+  await client.entries(keys);
+  await client.entries(keys.slice(-9));
   equal(gateway.commands.length, 1);
-  await client.get("90");
+  await client.entry("90");
   equal(gateway.commands.length, 2);
+});
+
+function descriptorsOf(path: string): number {
+  return fs.readdirSync("/proc/self/fd").filter((it) => {
+    const link = `/proc/self/fd/${it}`;
+    return fs.existsSync(link) && fs.readlinkSync(link) === path;
+  }).length;
+}
+
+test("the board is closed with the connection, and followed again with the next", async (t) => {
+  const [gateway, client] = await holding(t);
+  equal(descriptorsOf(gateway.path), 2);
+  gateway.emit("end");
+  equal(descriptorsOf(gateway.path), 1);
+
+  gateway.write("new", "a");
+  deepEqual([await text(client, "b"), await text(client, "a")], ["old", "new"]);
+  equal(descriptorsOf(gateway.path), 2);
+});
+
+test("a running snapshot takes no copy after a withdrawal, or once its lease is over", async (t) => {
+  for (const withdraw of [(it: Gateway) => it.publish(ALL_ENDED), (it: Gateway) => it.wait(600)]) {
+    const [gateway, client] = await holding(t);
+    await client.snapshot(async (view) => {
+      withdraw(gateway);
+      await view.get("a");
+    });
+    equal(gateway.commands.length, 2);
+  }
 });

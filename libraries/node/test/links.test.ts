@@ -60,7 +60,7 @@ function outcomeOf(write: Promise<unknown>): Promise<string> {
 
 async function awaitOwnAnswer(client: Client): Promise<void> {
   for (const end = Date.now() + 60_000; Date.now() < end; await sleep(50)) {
-    const entry = await client.get("{links}missing").catch((e) => ok(e instanceof ReadError));
+    const entry = await client.entry("{links}missing").catch((e) => ok(e instanceof ReadError));
     if (entry) {
       return equal(entry.value, null);
     }
@@ -84,7 +84,7 @@ async function writeWithFaults(
     await awaitOwnAnswer(client);
     for (const place of places) {
       const key = randomUUID();
-      const { version } = await witness.get(key);
+      const { version } = await witness.entry(key);
       const faulty = relay.links;
       let bytes = 0;
       relay.pass = (data, to, link) => {
@@ -98,7 +98,7 @@ async function writeWithFaults(
       results.push({ outcome, bytes });
       await awaitOwnAnswer(client);
       if (outcome !== "unknown") {
-        equal(outcome, (await witness.get(key)).value ? "committed" : "refused", `byte ${place}`);
+        equal(outcome, (await witness.entry(key)).value ? "committed" : "refused", `byte ${place}`);
       }
     }
     return results;
@@ -140,7 +140,7 @@ test("a dial that fails does not speak for a write on another connection", async
   await pool.on("error", ignore).connect();
   t.after(() => pool.destroy());
   const client = new Client(pool, PATIENT);
-  const { version } = await witness.get("{dial}");
+  const { version } = await witness.entry("{dial}");
   const held: (() => unknown)[] = [];
   relay.pass = (data, to, link) => {
     if (link === 0 && data.includes("RF.CAS")) {
@@ -153,10 +153,10 @@ test("a dial that fails does not speak for a write on another connection", async
     return held.length === 2 && held.splice(0).map((release) => release());
   };
   const [, written] = await Promise.all([
-    client.get("{dial}"),
+    client.entry("{dial}"),
     client.put("{dial}", "allow", { ifVersion: version }),
   ]);
-  equal((await witness.get("{dial}")).version, written);
+  equal((await witness.entry("{dial}")).version, written);
 });
 
 test("a pool gets back the places of new connections whose handshakes are silent", async (t) => {
@@ -166,12 +166,12 @@ test("a pool gets back the places of new connections whose handshakes are silent
   t.after(() => pool.destroy());
   relay.pass = (data, to, link) => link >= 3 && to.write(data);
   const client = new Client(pool, PATIENT);
-  const { version } = await witness.get("{mute}");
+  const { version } = await witness.entry("{mute}");
   await Promise.all(
     [1, 2, 3].map(() => rejects(client.put("{mute}", "", { ifVersion: version }), RefusedError)),
   );
   await awaitOwnAnswer(client);
-  equal((await witness.get("{mute}")).value, null);
+  equal((await witness.entry("{mute}")).value, null);
 });
 
 test("patient calls outlast those silent handshakes, also the ones that wait for a place", async (t) => {
@@ -182,7 +182,7 @@ test("patient calls outlast those silent handshakes, also the ones that wait for
   t.after(() => pool.destroy());
   relay.pass = (data, to, link) => link >= 3 && to.write(data);
   const client = new Client(pool, PATIENT);
-  await Promise.all(Array.from({ length: 8 }, () => client.get("{patient}")));
+  await Promise.all(Array.from({ length: 8 }, () => client.entry("{patient}")));
 });
 
 test("a pool that is closing waits for no silent handshake twice", async () => {
@@ -190,7 +190,7 @@ test("a pool that is closing waits for no silent handshake twice", async () => {
   const pool = createClientPool({ url: await relay.listen() }, { minimum: 0 });
   await pool.connect();
   relay.pass = ignore;
-  await rejects(new Client(pool, PATIENT).get("{closing}"), ReadError);
+  await rejects(new Client(pool, PATIENT).entry("{closing}"), ReadError);
   await pool.close();
   relay.close();
   equal(pool.totalClients, 0);
@@ -218,10 +218,10 @@ test("a write that the pool has refused is not sent later", async () => {
       return Promise.reject(new Error("no connection"));
     },
   });
-  const before = await witness.get("{late}");
+  const before = await witness.entry("{late}");
   await rejects(client.put("{late}", "allow", { ifVersion: before.version }), RefusedError);
   await late();
-  equal((await witness.get("{late}")).value, null);
+  equal((await witness.entry("{late}")).value, null);
 });
 
 test("a handshake's error does not speak for the write behind it", async (t) => {
@@ -230,7 +230,7 @@ test("a handshake's error does not speak for the write behind it", async (t) => 
     .on("error", ignore)
     .connect();
   t.after(() => redis.destroy());
-  const { version } = await witness.get("{behind}");
+  const { version } = await witness.entry("{behind}");
   relay.pass = (data, to, link) =>
     to.write(link === 1 && data.includes("proto") ? "-ERR not now\r\n" : data);
   relay.cut();
@@ -248,7 +248,7 @@ test("a connection that was logged out logs in again", async (t) => {
     to.write(link === 0 && !/RF\.|PING/.test(String(data)) ? "-NOAUTH log in\r\n" : data);
   const client = new Client(pool, PATIENT);
   await rejects(client.delete("{out}", { ifVersion: "1" }), RefusedError);
-  equal((await client.get("{out}")).value, null);
+  equal((await client.entry("{out}")).value, null);
 });
 
 test("a connection that is busy answering is not cut", async (t) => {
@@ -263,8 +263,8 @@ test("a connection that is busy answering is not cut", async (t) => {
   };
   relay.pass = (data, to) =>
     /RF\.|PING/.test(String(data)) ? slowly(data, to) : to.write(data);
-  const backlog = Array.from({ length: 60 }, () => new Client(redis, PATIENT).get("{busy}"));
-  const hasty = rejects(new Client(redis, { ...PATIENT, timeout: 100 }).get("{busy}"), ReadError);
+  const backlog = Array.from({ length: 60 }, () => new Client(redis, PATIENT).entry("{busy}"));
+  const hasty = rejects(new Client(redis, { ...PATIENT, timeout: 100 }).entry("{busy}"), ReadError);
   await Promise.all([...backlog, hasty]);
   equal(relay.links, 1);
 });
@@ -273,9 +273,9 @@ test("a reply that comes late goes to nobody else", async (t) => {
   const relay = new Relay();
   const redis = await createClient({ url: await relay.listen() }).connect();
   t.after(() => redis.destroy());
-  await witness.put("{slow}", "allow", { ifVersion: (await witness.get("{slow}")).version });
+  await witness.put("{slow}", "allow", { ifVersion: (await witness.entry("{slow}")).version });
   const { pass } = relay;
-  const failed = rejects(new Client(redis, { ...PATIENT, timeout: 100 }).get("{slow}"), ReadError);
+  const failed = rejects(new Client(redis, { ...PATIENT, timeout: 100 }).entry("{slow}"), ReadError);
   relay.pass = (...chunk) => failed.then(() => pass(...chunk));
   await failed;
   await awaitOwnAnswer(new Client(redis, PATIENT));

@@ -9,11 +9,11 @@ const client = new Client(redis, { timeout: 600_000 });
 
 test("a bad request is invalid", async () => {
   const key = "{reasons}";
-  const ifVersion = (await client.get(key)).version;
+  const ifVersion = (await client.entry(key)).version;
   for (const call of [
-    () => client.get("k".repeat(5000)),
+    () => client.entry("k".repeat(5000)),
     () => client.snapshot((view) => view.list("no-braces/")),
-    () => client.getAll(Array.from({ length: 1025 }, (_, i) => String(i))),
+    () => client.entries(Array.from({ length: 1025 }, (_, i) => String(i))),
     () => client.put("k".repeat(5000), "", { ifVersion }),
     () => client.put(key, "", { ifVersion: "0" }),
     () => client.commit(new Batch().check(key, ifVersion).check("{other}", ifVersion)),
@@ -34,7 +34,7 @@ test("an outage and a denial differ from a bad request", async () => {
   ] as const) {
     const failing = { isOpen: true, isReady: true, on() {}, destroy() {}, async connect() {} };
     const broken = new Client({ ...failing, sendCommand: () => Promise.reject(cause) } as Redis);
-    await rejects(broken.get("key"), { reason });
+    await rejects(broken.entry("key"), { reason });
     await rejects(broken.delete("key", { ifVersion: "1" }), { reason });
   }
 });

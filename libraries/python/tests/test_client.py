@@ -160,3 +160,13 @@ def test_mistakes_get_clear_errors(client: Client, tag: str) -> None:
         client.snapshot(lambda view: view.get(tag), timeout=0)
     assert client.get_all([]) == []
     assert not client.get(tag)
+
+
+def test_redis_pys_own_resend_is_no_conflict(relay: Relay, client: Client, tag: str) -> None:
+    version = client.get(tag).version
+    relay.lose_reply_to = b"RF.CAS"
+    with pytest.raises(redis.ResponseError, match=r"^UNKNOWN"):
+        redis.Redis(*relay.server_address).execute_command("RF.CAS", tag, version, "applied")
+
+    with pytest.raises(ConflictError):  # This client sends once, even on a new connection.
+        Client(redis.Redis(*relay.server_address)).put(tag, "late", if_version=version)

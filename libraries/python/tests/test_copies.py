@@ -1,6 +1,7 @@
 """Copies count only while the board says so. Most tests script the gateway, its file and time."""
 
 import asyncio
+import gc
 import os
 import shutil
 import struct
@@ -382,3 +383,62 @@ def test_text_and_bytes_name_the_same_copy(gateway: Gateway) -> None:
     gateway.write(b"odd", b"\xc3\xa9\xff")
     assert [it.value for it in map(client.get, [b"\xc3\xa9\xff", "é\udcff"])] == [b"odd"] * 2
     assert gateway.commands == [[b"RF.READ.SUBLET", b"0", b"GET", b"\xc3\xa9\xff"]]
+
+
+def descriptors_of(path: Path) -> list[int]:
+    return [int(it.name) for it in Path("/proc/self/fd").iterdir() if it.resolve() == path]
+
+
+def test_close_closes_the_board(gateway: Gateway, holder: Client) -> None:
+    assert len(descriptors_of(gateway.path)) == 2
+    holder.close()
+    assert descriptors_of(gateway.path) == [gateway.file]
+
+    holder.get("a")
+    asyncio.run(rangefence.asyncio.Client(redis.asyncio.Redis()).close())
+    assert len(descriptors_of(gateway.path)) == 2, "another pool's client leaves it open"
+
+
+def test_close_in_asyncio_closes_the_board(
+    gateway: Gateway, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def exchange(_redis: object, command: list[bytes], *, writes: bool) -> object:
+        return gateway.exchange(None, command, writes=writes)
+
+    monkeypatch.setattr("rangefence.asyncio._client.exchange", exchange)
+    client = rangefence.asyncio.Client(redis.asyncio.Redis())
+    asyncio.run(client.get("a"))
+    assert len(descriptors_of(gateway.path)) == 2
+    asyncio.run(client.close())
+    assert descriptors_of(gateway.path) == [gateway.file]
+
+
+@pytest.mark.parametrize("closes", [True, False])
+def test_a_daemons_file_with_the_boards_number_stays_open(gateway: Gateway, closes: bool) -> None:
+    client = Client(redis.Redis())
+    client.get("a")
+    [number] = set(descriptors_of(gateway.path)) - {gateway.file}
+    own = gateway.path.with_name("own")
+    with own.open("w") as file:
+        if closes:
+            client.close()
+        os.dup2(file.fileno(), number)
+        del client
+        gc.collect()
+        assert number in descriptors_of(own)
+        os.close(number)
+
+
+@pytest.mark.parametrize("paused", [False, True])
+def test_a_running_snapshot_takes_no_copy_after_a_withdrawal(
+    gateway: Gateway, holder: Client, paused: bool
+) -> None:
+    def reader(view: Reader) -> None:
+        if paused:
+            gateway.wait(600)
+        else:
+            gateway.publish(ALL_ENDED)
+        view.get("a")
+
+    holder.snapshot(reader)
+    assert len(gateway.commands) == 2

@@ -7,6 +7,7 @@ threads may race, and a signal or a fork may come between any two lines.
 import os
 import struct
 import weakref
+from contextlib import suppress
 from zlib import crc32
 
 NOTICES = 8192
@@ -32,17 +33,25 @@ class Board:
     def __init__(self, name: bytes, start: int) -> None:
         """Raises OSError unless this process sees the very file that the gateway writes."""
         device, inode, path = name.split(b":", 2)
-        if _identity(os.stat(path)) != (int(device), int(inode)):
+        identity = int(device), int(inode)
+        if _identity(os.stat(path)) != identity:
             raise FileNotFoundError(path)
         self._file = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-        weakref.finalize(self, os.close, self._file).atexit = False  # type: ignore[misc]
-        if _identity(os.fstat(self._file)) != (int(device), int(inode)):
+        opened = _identity(os.fstat(self._file))
+        self._close = weakref.finalize(self, _close_if_still, self._file, opened)
+        self._close.atexit = False  # type: ignore[misc]
+        if opened != identity:
+            self._close()
             raise FileNotFoundError(path)
         self.name = name
         self.start = self._position = start
         self.ended = False
         self.recalled: set[int] = set()
         self._terms: dict[int, Term] = {}
+
+    def end(self) -> None:
+        self.ended = True  # First, since the next file that is opened may get the same number.
+        self._close()
 
     def extend(self, serial: int, monotonic: int, wall: int) -> Term:
         """Only once the recalls before this deadline have been applied (R4)."""
@@ -60,8 +69,9 @@ class Board:
                 data = os.pread(self._file, ahead * NOTICE.size, position % NOTICES * NOTICE.size)
             except OSError:
                 data = b""
-            if len(data) < NOTICE.size:
-                self.ended = True
+            if self.ended or len(data) < NOTICE.size:
+                self.end()
+                return False
             for at in range(0, len(data), NOTICE.size):
                 notice = data[at : at + NOTICE.size]
                 if crc32(notice) != _WHOLE:
@@ -75,11 +85,18 @@ class Board:
                 elif number == position and kind == EXTENDED:
                     self.extend(subject, monotonic, wall)
                 else:  # All leases have ended, or the ring has overtaken this reader.
-                    self.ended = True
+                    self.end()
                     return False
                 position += 1
             ahead = 256
         return False
+
+
+def _close_if_still(file: int, identity: tuple[int, int]) -> None:
+    """A daemon closes all its descriptors, after which this number may be one of its own files."""
+    with suppress(OSError):
+        if _identity(os.fstat(file)) == identity:
+            os.close(file)
 
 
 def _identity(file: os.stat_result) -> tuple[int, int]:

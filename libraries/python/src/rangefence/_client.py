@@ -66,7 +66,8 @@ class Client(Reader):
         return None if version == "OK" else version
 
     def close(self) -> None:
-        """Closes the connections that no call is using. A later call opens a new one."""
+        """Closes the pool's idle connections, and drops its copies. A later call starts anew."""
+        self._copies.close()
         connections_of(self._redis).close_idle()
 
     def _answer(self, clauses: builtins.list[Clause]) -> Answers:

@@ -11,11 +11,19 @@ from contextlib import suppress
 from typing import Any
 from weakref import WeakSet
 
-from redis import ConnectionPool, Redis
+from redis import ConnectionPool, DriverInfo, Redis
 from redis.connection import Connection
 from redis.exceptions import MaxConnectionsError, RedisError, ResponseError
 
 from rangefence._failures import checked, failure_of
+
+
+_NAME = DriverInfo(name="rangefence-py", lib_version="")
+
+
+def named(settings: dict[str, Any]) -> dict[str, Any]:
+    """Under redis-py's own name, the gateway would take a first write for one that is resent."""
+    return {**settings, "driver_info": _NAME}
 
 
 class Turn:
@@ -53,7 +61,7 @@ class Connections:
                     if not connection.can_read():
                         return connection
                 connection.disconnect()
-        new: Connection = self._settings.connection_class(**self._settings.connection_kwargs)
+        new: Connection = self._settings.connection_class(**named(self._settings.connection_kwargs))
         new.connect()
         return new
 

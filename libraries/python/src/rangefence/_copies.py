@@ -189,8 +189,14 @@ class Copies:
                 return reply, None
         return (yield [verb, *words]), None
 
+    def close(self) -> None:
+        """Drops the copies, and closes the board. A later read opens it again."""
+        shelf, self._shelf = self._shelf, None
+        if shelf is not None:
+            shelf.board.end()
+
     def _do_without(self) -> None:
-        self._shelf = None
+        self.close()
         self._retry_at = _now()[0] + _RETRY_MILLIS
 
     def keep(self, offer: "Offer", answers: Answers) -> None:
@@ -221,6 +227,7 @@ class Copies:
             outgrown = _RECALL_BYTES * len(shelf.board.recalled) > self._memory // 4
             if not shelf.board.ended and not outgrown:
                 return shelf
+        self.close()
         try:
             self._shelf = shelf = Shelf(Board(offer.name, position), offer.user, clocks)
         except OSError:

@@ -19,7 +19,7 @@ from rangefence._answers import (
     to_bytes,
     words_of,
 )
-from rangefence._copies import Copies, Sight
+from rangefence._copies import Copies
 from rangefence._errors import ConflictError, ReadError
 
 T = TypeVar("T")
@@ -78,16 +78,18 @@ class Seen:
     doubted: list[Clause]
     """Copies have answered these, but were not seen to outlast the latest step."""
 
-    sight: Sight | None
-    """Of the instant: that of the latest step, or else the snapshot's start."""
+    mark: int | None
+    """From before the instant: that of the latest step, or else the snapshot's start."""
 
-    def has(self, clauses: list[Clause]) -> bool:
+    def has(self, clauses: list[Clause], copies: Copies) -> bool:
         """Takes what copies can answer, and says whether all these are known now."""
         if self.doubted:
             return False
-        if self.sight is not None:
-            return self.sight.take(clauses, self.answers)
-        return all(map(self.answers.__contains__, clauses))
+        if all(map(self.answers.__contains__, clauses)):
+            return True
+        # Each time anew, since the user's rights may have been withdrawn after the instant.
+        sight = None if self.mark is None else copies.sight(self.mark)
+        return sight is not None and sight.take(clauses, self.answers)
 
 
 class Run:
@@ -104,8 +106,8 @@ class Run:
 
     @classmethod
     def first(cls, copies: Copies, timeout: float) -> "Run":
-        sight = copies.sight(copies.mark()) if timeout > 0 else None
-        return cls(copies, time.monotonic() + timeout, Seen(b"0", {}, {}, [], sight))
+        mark = copies.mark() if timeout > 0 else None
+        return cls(copies, time.monotonic() + timeout, Seen(b"0", {}, {}, [], mark))
 
     def next(self) -> "Run":
         """It begins with all that this one asked for, as of one newer instant."""
@@ -118,10 +120,10 @@ class Run:
         if self._changed:
             raise ReadError("a key of the snapshot has changed; the read starts again", "conflict")
         seen = self._seen
-        return seen.answers if seen.has(clauses) else None
+        return seen.answers if seen.has(clauses, self._copies) else None
 
     def learn(self, clauses: list[Clause]) -> Exchanges[None]:
-        self._seen.has(clauses)
+        self._seen.has(clauses, self._copies)
         new = [clause for clause in dict.fromkeys(clauses) if clause not in self._seen.answers]
         while new or self._seen.doubted:
             part = (self._seen.doubted + new[:CLAUSES_IN_A_COMMAND])[:CLAUSES_IN_A_COMMAND]
@@ -151,7 +153,7 @@ class Run:
         if any(it in answers and not is_same(answers[it], added[it]) for it in part):
             self._changed = True
         doubted = [it for it in local if outlasting.get(it) is not answers[it]]
-        self._seen = Seen(token, remote, answers | remote, doubted, sight)
+        self._seen = Seen(token, remote, answers | remote, doubted, mark)
 
     def end(self) -> bool:
         """Says whether what the function made of this run stands."""

@@ -62,7 +62,8 @@ class Client(Reader):
         return None if version == "OK" else version
 
     async def close(self) -> None:
-        """Closes this loop's connections that no call is using. A later call opens a new one."""
+        """Closes this loop's idle connections, and drops the copies. A later call starts anew."""
+        self._copies.close()
         await connections_of(self._redis).close_idle()
 
     async def _answer(self, clauses: builtins.list[Clause]) -> Answers:

@@ -12,6 +12,7 @@ from redis.asyncio import ConnectionPool, Redis
 from redis.asyncio.connection import AbstractConnection
 from redis.exceptions import MaxConnectionsError, RedisError, ResponseError
 
+from rangefence._connections import named
 from rangefence._failures import checked, failure_of
 
 
@@ -39,7 +40,7 @@ class Connections:
                 if not await connection.can_read_destructive():
                     return connection
             await connection.disconnect(nowait=True)
-        new = self._settings.connection_class(**self._settings.connection_kwargs)
+        new = self._settings.connection_class(**named(self._settings.connection_kwargs))
         try:
             await new.connect()
         except BaseException:

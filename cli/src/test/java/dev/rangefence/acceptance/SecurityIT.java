@@ -4,7 +4,6 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
@@ -22,17 +21,24 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.linked.Health;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
+import dev.rangefence.net.internal.Tls;
 import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.node.http.HttpEndpoint;
 import dev.rangefence.node.http.Response;
 import dev.rangefence.node.security.TlsFolder;
+import dev.rangefence.node.security.TlsReloader;
 import dev.rangefence.node.security.UsersFile;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.CacheStats;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
 import dev.rangefence.store.replicated.StorageMessage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,15 +48,15 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.commons.io.file.PathUtils;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Who may do what, in a cluster with TLS. */
 class SecurityIT {
@@ -274,15 +280,14 @@ class SecurityIT {
                 .cluster(CLUSTER.name())
                 .tls(copy)
                 .join(CACHE.toString())) {
-      assertThat(Waiting.until(PATIENCE, () -> linked.health().state() == Health.State.UP))
-          .isTrue();
-
       int exit = ADMIN.run("user", "remove", "lodger").exit();
 
       assertThat(exit == 0 && letsIn(Address.loopback(port.port(0)), lodger))
           .as("the command succeeded, and the user still gets in")
           .isFalse();
+      Eventually.passes(() -> assertThat(ADMIN.ok("status").out()).contains("behind"));
       ADMIN.run("user", "confirm").fails(4, "the cache server behind at", "has another");
+      assertThat(linked.get(KEY).found()).as("the application's own read").isTrue();
 
       Files.copy(KEYRING.of(Role.CACHE).users(), copy.resolve("users"), REPLACE_EXISTING);
       ADMIN.ok("user", "confirm");
@@ -291,10 +296,7 @@ class SecurityIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the controllers forget a server that has left, and it is not asked",
-      withExceptions = AssertionFailedError.class)
-  void aRemovalFailsWhileADrainedLinkedServerHasAnOlderList(@TempDir Path copy) throws IOException {
+  void aDrainedLinkedServerWithAnOlderListAdmitsNobody(@TempDir Path copy) throws IOException {
     ADMIN.ok("user", "add", "straggler", "--rights", "read");
     Security straggler = KEYRING.ofUser("straggler").forClient();
     PathUtils.copyDirectory(KEYRING.of(Role.CACHE).path(), copy);
@@ -304,14 +306,65 @@ class SecurityIT {
                 .cluster(CLUSTER.name())
                 .tls(copy)
                 .join(CACHE.toString())) {
-      assumeTrue(Waiting.until(PATIENCE, () -> linked.health().state() == Health.State.UP));
-      assumeTrue(succeeds(linked.drain()));
+      assertThat(Waiting.until(PATIENCE, () -> linked.health().state() == Health.State.UP)).isTrue();
+      assertThat(linked.drain()).succeedsWithin(PATIENCE);
 
-      int exit = ADMIN.run("user", "remove", "straggler").exit();
+      ADMIN.ok("user", "remove", "straggler");
 
-      assertThat(exit == 0 && letsIn(Address.loopback(port.port(0)), straggler))
-          .as("the command succeeded, and the user still gets in")
-          .isFalse();
+      assertThat(letsIn(Address.loopback(port.port(0)), straggler)).isFalse();
+      assertThat(linked.get(KEY).found()).as("the application's own read").isTrue();
+    }
+  }
+
+  /** It stands for a gateway that was not named, and is paused: it never reads its floor. */
+  @Test
+  void cacheServersRefuseAGatewayWithAnOlderListUntilItHasTheNewOne(@TempDir Path copy)
+      throws IOException {
+    ADMIN.ok("user", "add", "passer", "--rights", "read");
+    PathUtils.copyDirectory(KEYRING.of(Role.GATEWAY).path(), copy);
+    Security gateway = new TlsFolder(copy).forNode(Role.GATEWAY);
+    var network = new NettyNetwork(new Identity(CLUSTER.name(), "unnamed", Role.GATEWAY), gateway);
+    try (var caller = new Caller<>(network, CacheMessage.PROTOCOL, CLUSTER.access().loop());
+        TlsReloader reloader = new TlsReloader(new TlsFolder(copy), Role.GATEWAY, gateway)) {
+      Supplier<CacheMessage> ask = () -> caller.call(CACHE, new Request.Stats(), PATIENCE).join();
+      assertThat(ask.get()).isInstanceOf(CacheStats.class);
+      Set<Right> open = Tls.of(gateway).accounts().rightsOf(KEYRING.ofUser("passer").login());
+
+      ADMIN.ok("user", "remove", "passer");
+
+      assertThat(open).as("it has heard nothing yet").contains(Right.READ);
+      assertThat(ask.get()).isInstanceOf(Reply.Refused.class);
+      assertThat(open).as("the floor came with the refusal").isEmpty();
+
+      Files.copy(KEYRING.of(Role.GATEWAY).users(), copy.resolve("users"), REPLACE_EXISTING);
+      reloader.start();
+      Eventually.passes(() -> assertThat(ask.get()).isInstanceOf(CacheStats.class));
+    }
+  }
+
+  @Test
+  void aServerThatStartsLaterWithAnOlderListAdmitsNobody(@TempDir Path copy) throws IOException {
+    ADMIN.ok("user", "add", "sleeper", "--rights", "read");
+    Security sleeper = KEYRING.ofUser("sleeper").forClient();
+    PathUtils.copyDirectory(KEYRING.of(Role.CACHE).path(), copy);
+    ADMIN.ok("user", "remove", "sleeper");
+    try (ReservedPorts port = ReservedPorts.any(1);
+        LinkedCache linked =
+            LinkedCache.builder("late", Address.loopback(port.port(0)).toString())
+                .cluster(CLUSTER.name())
+                .tls(copy)
+                .join(CACHE.toString())) {
+      Address address = Address.loopback(port.port(0));
+      assertThat(letsIn(address, sleeper)).isFalse();
+      Eventually.passes(() -> assertThat(ADMIN.ok("status").out()).contains("late"));
+      Eventually.passes(() ->
+          assertThat(linked.health().problems()).singleElement().asString().contains("admits nobody"));
+      assertThat(letsIn(address, sleeper)).isFalse();
+
+      Files.copy(KEYRING.of(Role.CACHE).users(), copy.resolve("users"), REPLACE_EXISTING);
+      Security reader = KEYRING.ofUser("reader").forClient();
+      assertThat(Waiting.until(PATIENCE, () -> letsIn(address, reader))).isTrue();
+      assertThat(letsIn(address, sleeper)).isFalse();
     }
   }
 

@@ -106,7 +106,8 @@ class CrowdedGatewayIT {
   }
 
   /** Reads the whole reply to each command, and keeps only the errors. */
-  private static List<String> errorsOf(String pipeline, Address gateway) {
+  private static List<String> errorsOf(String commands, Address gateway) {
+    String pipeline = "CLIENT SETINFO LIB-NAME test\n" + commands;
     List<String> errors = new ArrayList<>();
     try (Socket socket = new Socket(gateway.host(), gateway.port());
         BufferedReader in =

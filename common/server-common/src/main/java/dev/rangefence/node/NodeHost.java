@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.NameQuery;
 import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ public final class NodeHost implements Host, AutoCloseable {
   private final Map<String, HealthCheck> notes = new ConcurrentSkipListMap<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile Supplier<List<Address>> cacheServers = List::of;
+  private volatile BooleanSupplier takesUsers = () -> true;
   private volatile boolean started;
   private volatile boolean everReady;
   private volatile boolean draining;
@@ -101,7 +104,7 @@ public final class NodeHost implements Host, AutoCloseable {
   public synchronized Server server() {
     if (server == null) {
       server =
-          NettyServer.bind(settings.listen(), identity(), network.affiliation(), security(), own);
+          NettyServer.bind(settings.listen(), identity(), network.affiliation(), security(), this::takesUsersOf, own);
       long files =
           ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
               .getMaxFileDescriptorCount();
@@ -114,6 +117,18 @@ public final class NodeHost implements Host, AutoCloseable {
           (caller, question) -> CompletableFuture.completedFuture(UsersQuery.answer(security(), caller, question)));
     }
     return server;
+  }
+
+  /**
+   * A storage node may have been down during a withdrawal, and can give a backup by itself. A cache
+   * server needs no such rule, since it serves no key before the controllers have welcomed it.
+   */
+  private boolean takesUsersOf(Protocol<?> protocol) {
+    boolean mayHaveMissedOne =
+        identity().role() == Role.STORAGE
+            && protocol.audience() == Protocol.Audience.MEMBERS
+            && !Tls.of(security()).fence().hasHeardController();
+    return !mayHaveMissedOne && takesUsers.getAsBoolean();
   }
 
   /** The host's own thread, for light work that belongs to no role. */
@@ -197,10 +212,14 @@ public final class NodeHost implements Host, AutoCloseable {
     draining = true;
   }
 
-  /** For a server that has left its cluster, and so may never hear of a withdrawal. */
-  public synchronized void turnUsersAway() {
-    if (server != null && security().enabled()) {
-      server.serveOnlyPeers();
+  /**
+   * For a server that the controllers do not always know, so that it could miss a withdrawal. If
+   * the condition is false now, the links of clients and gateways end. It holds only under TLS.
+   */
+  public synchronized void takeUsersWhile(BooleanSupplier condition) {
+    takesUsers = condition;
+    if (server != null && security().enabled() && !condition.getAsBoolean()) {
+      server.closeLinksOfUsers();
     }
   }
 

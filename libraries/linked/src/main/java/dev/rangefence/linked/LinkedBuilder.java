@@ -2,6 +2,7 @@ package dev.rangefence.linked;
 
 import dev.rangefence.cache.CacheNode;
 import dev.rangefence.cache.CacheSettings;
+import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Address;
@@ -169,6 +170,7 @@ public final class LinkedBuilder {
         afterClose.add(reloader::close);
       }
       client.applyClusterIdTo(host.network());
+      host.takeUsersWhile(() -> false);
       host.server();
       CacheNode node =
           CacheNode.start(
@@ -178,6 +180,7 @@ public final class LinkedBuilder {
                   store != null
                       ? store
                       : ReplicatedStore.opener(host.network(), host.controllers()));
+      host.takeUsersWhile(() -> node.cache().shared().ownership().openness() != Openness.UNKNOWN);
       host.markStarted();
       if (client.loop().isEmpty()) {
         Loops own = new Loops("rangefence-" + identity.name(), 1);

@@ -282,7 +282,7 @@ public final class LinkedCache implements RangefenceClient {
       node.drain()
           .whenCompleteAsync(
               (_, failure) -> {
-                host.turnUsersAway();
+                host.takeUsersWhile(() -> false);
                 if (failure == null) {
                   drained.complete(null);
                 } else {

@@ -32,21 +32,24 @@ final class ClauseReader {
   private final Snapshot view;
   private final MemoryPool.Account memory;
   private final ReadRoom room;
+  private final Turns turns;
   private final List<WantedValues> valued = new ArrayList<>();
   private int keys;
   private long listedBytes;
+  private long valueBytes;
 
-  private ClauseReader(Snapshot view, int clauses, MemoryPool.Account memory, ReadRoom room) {
+  private ClauseReader(Snapshot view, int clauses, Conversation from, ReadRoom room) {
     this.view = view;
-    this.memory = memory;
+    this.memory = from.memory();
+    this.turns = from.shard().turns();
     this.room = room;
     this.keys = clauses;
   }
 
   /** Answers in the clauses' order. */
   static CompletableFuture<List<Finding>> read(
-      Snapshot view, List<ReadClause> clauses, MemoryPool.Account memory, ReadRoom room) {
-    ClauseReader reader = new ClauseReader(view, clauses.size(), memory, room);
+      Snapshot view, List<ReadClause> clauses, Conversation from, ReadRoom room) {
+    ClauseReader reader = new ClauseReader(view, clauses.size(), from, room);
     Finding[] found = new Finding[clauses.size()];
     List<WantedKey> keys = new ArrayList<>();
     List<WantedPage> pages = new ArrayList<>();
@@ -63,7 +66,13 @@ final class ClauseReader {
     }
     return CompletableFuture.allOf(reader.get(keys), reader.listInParts(pages))
         .thenCompose(_ -> reader.get(reader.unpack()))
+        .thenCompose(_ -> reader.turns.await(Turns.costOf(reader.keys, reader.bytes())))
         .thenApply(_ -> Arrays.asList(found));
+  }
+
+  /** What the reply will hash or unpack. */
+  private long bytes() {
+    return listedBytes + valueBytes;
   }
 
   private CompletableFuture<Void> listInParts(List<WantedPage> all) {
@@ -83,26 +92,30 @@ final class ClauseReader {
         .thenAccept(answers -> {
           for (int i = 0; i < wanted.size(); i++) {
             wanted.get(i).taker.accept(answers.get(i));
+            valueBytes += answers.get(i).length();
           }
         });
   }
 
   /** Ends a read that can never be answered, before its keys are hashed. */
-  private void count(List<Listing> pages) {
-    keys += pages.stream().mapToInt(Listing::size).sum();
+  private CompletableFuture<List<Listing>> countAndAwaitTurn(List<Listing> pages) {
+    int listed = pages.stream().mapToInt(Listing::size).sum();
+    keys += listed;
     if (keys > Snapshot.MAX_KEYS) {
       throw new ReadException(Reason.TOO_LARGE, ExactReads.TOO_MANY);
     }
-    listedBytes += pages.stream().mapToLong(ReadRoom::unpackedBytes).sum();
+    long bytes = pages.stream().mapToLong(ReadRoom::unpackedBytes).sum();
+    listedBytes += bytes;
     if (!memory.couldEverTake(listedBytes)) {
       throw new BadCommand(ReadRoom.NONE_LEFT);
     }
+    return turns.await(Turns.costOf(listed, bytes)).thenApply(_ -> pages);
   }
 
   private CompletableFuture<Void> list(List<WantedPage> wanted) {
     return view.listPagesAsync(wanted.stream().map(WantedPage::cursor).toList())
+        .thenCompose(this::countAndAwaitTurn)
         .thenCompose(pages -> {
-          count(pages);
           List<WantedPage> further = new ArrayList<>();
           for (int i = 0; i < wanted.size(); i++) {
             Finding.OfPrefix listed = wanted.get(i).of;

@@ -3,10 +3,12 @@ package dev.rangefence.gateway;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
+import dev.rangefence.client.Snapshot;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** What a command asks for and how it is answered, whether it runs alone or in a transaction. */
@@ -36,6 +38,17 @@ sealed interface DataCommand {
     @Override
     public List<Key> keys() {
       return List.of(cursor.prefix().asKey());
+    }
+
+    /** Copies may have all the pages, so one that has several waits for a turn of its own. */
+    CompletableFuture<Listing> readIn(Snapshot view, Turns turns) {
+      return view.listPageAsync(cursor)
+          .thenCompose(first ->
+              whole && first.next().isPresent()
+                  ? turns.await(Turns.BYTES_IN_A_TURN).thenCompose(_ -> view.listAsync(cursor))
+                  : CompletableFuture.completedFuture(first))
+          .thenCompose(all ->
+              turns.await(Turns.costOf(all.size(), all.keyBytes())).thenApply(_ -> all));
     }
   }
 

@@ -70,6 +70,20 @@ sealed interface Resp {
     return new Bulk(Bytes.utf8(text));
   }
 
+  /** Frees what it holds, in place of {@link #writeTo}. */
+  default void discard(MemoryPool.Account memory) {
+    switch (this) {
+      case Encoded(ByteBuf bytes) -> bytes.release();
+      case Array(List<Resp> items) -> items.forEach(item -> item.discard(memory));
+      case Charged charged -> {
+        charged.reply.discard(memory);
+        charged.shared.forEach(MemoryPool.SharedValue::leave);
+        memory.release(charged.heldBytes);
+      }
+      default -> {}
+    }
+  }
+
   /** An upper bound on its bytes. */
   default long maxBytes() {
     return maxBytes(true);

@@ -145,10 +145,17 @@ class PlainWriteHazardsTest {
   }
 
   @Test
+  void aTransactionThatChangesNothingSaysSoToALettuceThatGivesNoName() {
+    revoker.ask("CLIENT SETINFO lib-name ");
+    assertToldAtMultiOrRevoked();
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Spring on another library, or an old Lettuce, does not see its writes refused",
+      value = "Spring on Jedis reads no reply until EXEC, whose error it only logs",
       withExceptions = AssertionError.class)
-  void aTransactionThatChangesNothingSaysSoWhereSpringLooks() {
+  void aTransactionThatChangesNothingSaysSoWhereSpringOnJedisLooks() {
+    revoker.ask("CLIENT SETINFO lib-name jedis");
     assertToldAtMultiOrRevoked();
   }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +63,43 @@ class RevocationTest implements Accounts {
     assertThat(rig.ask(commands.split(";", -1))).endsWith("+QUEUED|");
     mayUseHr = false;
     assertExecFails("NOPERM");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET {t}hr/k",
+        "MGET {t}hr/k {t}hr/k",
+        "RF.GET {t}hr/k EXACT",
+        "RF.LIST {t}hr/",
+        "RF.PAGE {t}hr/",
+        "RF.READ GET {t}hr/k",
+        "RF.STEP 0 GET {t}hr/k",
+        "MULTI;GET {t}hr/k;EXEC"
+      })
+  void aReadThatWaitsThroughAWithdrawalShowsNothing(String commands) {
+    rig.ask("SET {t}hr/k " + "salary".repeat(1000));
+    rig.client.holding = true;
+    for (Runnable withdrawal : List.<Runnable>of(() -> mayUseHr = false, rights::clear)) {
+      mayUseHr = true;
+      rig.ask(commands.split(";", -1));
+      withdrawal.run();
+
+      assertThat(rig.finish(0, Duration.ZERO)).matches("-UNAVAILABLE [^|]+rights[^|]+\\|");
+      assertThat(rig.memory.usedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void aGatewayWithAnOutdatedListSaysSoAndCountsNoFailedLogin() {
+    rights.clear();
+    rig.outdated = Optional.of("its list is old");
+
+    for (int i = 0; i < 6; i++) {
+      assertThat(rig.ask("GET k", "AUTH ada old"))
+          .matches("(-ERR [^|]+its list is old \\(unavailable\\)\\|){2}");
+    }
+    assertThat(rig.channel.isOpen()).isTrue();
   }
 
   @Test

@@ -9,7 +9,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /** One Redis connection with no socket, on a clock that the test moves. */
@@ -19,6 +22,9 @@ final class Rig implements Clock {
   final EmbeddedChannel channel = new EmbeddedChannel();
   final MemoryPool memory;
   final LoopContext shard;
+  final Queue<Runnable> laterTurns = new ArrayDeque<>();
+  boolean countsTurns;
+  Optional<String> outdated = Optional.empty();
   private long nowNanos;
 
   Rig() {
@@ -74,12 +80,14 @@ final class Rig implements Clock {
             this,
             channel.eventLoop(),
             accounts,
+            () -> outdated,
+            new Turns(laterTurns::add),
             memory,
             new LargeReads(this),
             meters,
             writers,
             subletting);
-    RedisSession.attach(channel, context, 7);
+    RedisSession.attach(channel, context, 7).conversation().nameLibrary("RIG");
     return context;
   }
 
@@ -114,6 +122,12 @@ final class Rig implements Clock {
     return sendRaw(wire).replace("\r\n", "|");
   }
 
+  /** The loop has one more turn. While {@link #countsTurns}, it has no others. */
+  String nextTurn() {
+    laterTurns.remove().run();
+    return replies();
+  }
+
   /** As {@link #send}, but leaves the ends of lines as they are. */
   String sendRaw(String wire) {
     if (channel.isOpen()) {
@@ -129,6 +143,10 @@ final class Rig implements Clock {
 
   private String rawReplies() {
     channel.runPendingTasks();
+    while (!countsTurns && !laterTurns.isEmpty()) {
+      laterTurns.remove().run();
+      channel.runPendingTasks();
+    }
     StringBuilder text = new StringBuilder();
     for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
       text.append(part.toString(ISO_8859_1));

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The shipped gateway with {@code plain-writes = none}, on a simulated process's loop. */
@@ -29,6 +30,8 @@ public final class SimGateway {
             loop.clock(),
             loop,
             null,
+            Optional::empty,
+            new Turns(loop),
             memory,
             new LargeReads(loop.clock()),
             new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory),

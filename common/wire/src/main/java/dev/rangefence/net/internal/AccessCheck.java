@@ -12,10 +12,11 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may open a link to this node, and with what rights. */
-record AccessCheck(Identity node, Affiliation affiliation, Security security) {
+record AccessCheck(Identity node, Affiliation affiliation, Security security, Predicate<Protocol<?>> takesUsers) {
   /** The decision. */
   sealed interface Verdict {}
 
@@ -33,7 +34,7 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
   Verdict judge(
       Control.Hello hello, @Nullable Protocol<?> protocol, boolean certified, String host) {
     Identity caller = hello.caller();
-    String doubt = caller.role() == Role.CLIENT ? doubtAboutUsers(protocol) : null;
+    String doubt = security.enabled() ? doubtAbout(caller.role(), protocol) : null;
     if (doubt != null) {
       // Not a rejection, since other nodes can serve this user, and this one may do so soon.
       return new TurnedAway(Closure.lost(node.name() + ": " + doubt));
@@ -88,21 +89,12 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
     return new Admitted(peer, budgetOf(hello), cluster);
   }
 
-  /**
-   * A storage node may have been down during a withdrawal, and can give a backup by itself. A cache
-   * server needs no such rule, since it serves no key before the controllers have welcomed it.
-   */
-  private @Nullable String doubtAboutUsers(@Nullable Protocol<?> protocol) {
-    UsersFence fence = Tls.of(security).fence();
-    if (!security.enabled()) {
-      return null;
-    } else if (node.role() == Role.STORAGE
-        && protocol != null
-        && protocol.audience() == Protocol.Audience.MEMBERS
-        && !fence.hasHeardController()) {
-      return "it has not heard from a controller yet whether its list of users is current";
+  /** Why this node cannot vouch for its list of users, if that concerns the caller. */
+  private @Nullable String doubtAbout(Role caller, @Nullable Protocol<?> protocol) {
+    if ((caller == Role.CLIENT || caller == Role.GATEWAY) && protocol != null && !takesUsers.test(protocol)) {
+      return "it takes no users before the controllers have heard of it, or after it has left";
     }
-    return fence.problem().orElse(null);
+    return caller == Role.CLIENT ? Tls.of(security).fence().problem().orElse(null) : null;
   }
 
   private FrameBudget budgetOf(Control.Hello hello) {

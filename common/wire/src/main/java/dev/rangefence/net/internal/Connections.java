@@ -22,7 +22,6 @@ final class Connections {
   private final Set<Channel> strangers = new LinkedHashSet<>();
 
   private int limit = MOST;
-  private boolean peersOnly;
 
   Connections(Role own) {
     this.own = own;
@@ -55,11 +54,7 @@ final class Connections {
     if (!strangers.remove(channel)) {
       return false;
     }
-    return isPeer(caller) || (!peersOnly && users.size() < limit - limit / 8 && users.add(channel));
-  }
-
-  synchronized void admitOnlyPeers() {
-    peersOnly = true;
+    return isPeer(caller) || (users.size() < limit - limit / 8 && users.add(channel));
   }
 
   void closeThoseOfUsers() {

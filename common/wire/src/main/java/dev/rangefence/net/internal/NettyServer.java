@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Function;
 
 /** A node's one port. */
@@ -51,7 +52,13 @@ public final class NettyServer implements Server, AutoCloseable {
    */
   public static NettyServer bind(
       Address address, Identity identity, Affiliation affiliation, Security security, Loops loops) {
-    return new NettyServer(address, new AccessCheck(identity, affiliation, security), loops);
+    return bind(address, identity, affiliation, security, any -> true, loops);
+  }
+
+  /** The same for a node that, under TLS, takes clients and gateways only at times. */
+  public static NettyServer bind(
+      Address address, Identity identity, Affiliation affiliation, Security security, Predicate<Protocol<?>> takesUsers, Loops loops) {
+    return new NettyServer(address, new AccessCheck(identity, affiliation, security, takesUsers), loops);
   }
 
   /** Lowers the limit on connections. Those that are open stay. */
@@ -59,9 +66,8 @@ public final class NettyServer implements Server, AutoCloseable {
     connections.limitTo(most);
   }
 
-  /** Ends the links of clients and gateways, and takes no more of them. */
-  public void serveOnlyPeers() {
-    connections.admitOnlyPeers();
+  /** Ends the links of clients and gateways. */
+  public void closeLinksOfUsers() {
     connections.closeThoseOfUsers();
   }
 

@@ -76,7 +76,7 @@ public final class UsersFence {
     heardController = true;
   }
 
-  boolean hasHeardController() {
+  public boolean hasHeardController() {
     return heardController;
   }
 

@@ -43,6 +43,11 @@ final class Permission {
   private static final Decline OLD_LOADER =
       new Decline(Refusal.FORBIDDEN, "load this cluster with a command of release 0.5 or later");
 
+  /** It answers no roll call, so its write could land after its death, on top of a later one. */
+  private static final Decline OLD_WRITER =
+      new Decline(
+          Refusal.FORBIDDEN, "a write with no version needs a client of release 0.5 or later");
+
   private static final int REMEMBERED_POSITIONS = 256;
 
   /** With a read lease's term, this keeps a withdrawal within 2 s. */
@@ -139,6 +144,9 @@ final class Permission {
     if (isLoader() && touchesKeys(request) && !link.peerVersion().isAtLeast(ClusterVersion.V0_5)) {
       return OLD_LOADER;
     }
+    if (request instanceof Request.Write write && couldOutliveItsClient(write)) {
+      return OLD_WRITER;
+    }
     Openness openness = ownership.openness();
     if (openness == Openness.OPEN || !touchesKeys(request)) {
       return null;
@@ -156,6 +164,11 @@ final class Permission {
   /** Any client can take a loader's name, and a loader's writes can open the cluster. */
   private boolean loadsWithoutTheRight(Request request) {
     return isLoader() && touchesKeys(request) && !link.peer().may(Right.ADMIN);
+  }
+
+  private boolean couldOutliveItsClient(Request.Write write) {
+    return !link.peerVersion().isAtLeast(ClusterVersion.V0_5)
+        && !write.transaction().unversionedKeys().isEmpty();
   }
 
   /** No backup would have it. A loader keeps its banners there. */
