@@ -47,6 +47,8 @@ The commands exit with 4 before `create`, while a node runs 0.4.1, after removin
 
 ## What is left
 
+Release 0.6.0 closed these with [a floor](a-floor-for-users.md), and renamed `CacheServerLists` to `Withdrawal`.
+
 A gateway, storage node or controller that the operator leaves out is not asked. Nor is a node that starts later with an old file, or a cache server that has drained, has never had a lease, or has had none for over an hour.
 
 ## Tests

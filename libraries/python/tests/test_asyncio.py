@@ -227,3 +227,19 @@ async def test_tasks_share_as_many_connections_as_the_pool_allows(relay: Relay, 
 def test_a_client_outlives_its_event_loop(tag: str) -> None:
     client = connected()
     assert [asyncio.run(client.get(tag)).value for _ in range(3)] == [None] * 3
+
+
+def test_a_method_that_redis_py_8_deprecates_is_not_called() -> None:
+    class Renamed(redis.asyncio.Connection):
+        async def can_read(self) -> bool:
+            return False
+
+        async def can_read_destructive(self) -> bool:
+            raise DeprecationWarning
+
+    async def read_twice() -> None:
+        client = Client(redis.asyncio.Redis.from_url(URL, connection_class=Renamed), copy_memory=0)
+        assert [(await client.get("none")).value for _ in range(2)] == [None, None]
+        await client.close()
+
+    asyncio.run(read_twice())

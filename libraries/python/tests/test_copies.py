@@ -442,3 +442,15 @@ def test_a_running_snapshot_takes_no_copy_after_a_withdrawal(
 
     holder.snapshot(reader)
     assert len(gateway.commands) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="once a second, all reads under way leave their copy"
+)
+def test_only_one_read_a_second_goes_to_the_gateway(gateway: Gateway, holder: Client) -> None:
+    for _ in range(4):
+        gateway.wait(250)
+        gateway.publish(EXTENDED, 1, *gateway.clocks(500))
+    gateway.in_transit = lambda: holder.get("a")
+    holder.get("a")
+    assert len(gateway.commands) == 2

@@ -17,7 +17,6 @@ from redis.exceptions import MaxConnectionsError, RedisError, ResponseError
 
 from rangefence._failures import checked, failure_of
 
-
 _NAME = DriverInfo(name="rangefence-py", lib_version="")
 
 

@@ -37,7 +37,7 @@ class Connections:
         while self.idle:
             connection = self.idle.pop()
             with suppress(RedisError):  # The gateway has closed it.
-                if not await connection.can_read_destructive():
+                if not await _can_read(connection):
                     return connection
             await connection.disconnect(nowait=True)
         new = self._settings.connection_class(**named(self._settings.connection_kwargs))
@@ -51,6 +51,12 @@ class Connections:
     async def close_idle(self) -> None:
         while self.idle:
             await self.idle.pop().disconnect(nowait=True)
+
+
+async def _can_read(connection: AbstractConnection) -> bool:
+    """redis-py 8 has renamed the method, and warns of its old name."""
+    can_read = getattr(connection, "can_read", None) or connection.can_read_destructive
+    return bool(await can_read())
 
 
 def connections_of(redis: Redis) -> Connections:

@@ -306,7 +306,8 @@ class SecurityIT {
                 .cluster(CLUSTER.name())
                 .tls(copy)
                 .join(CACHE.toString())) {
-      assertThat(Waiting.until(PATIENCE, () -> linked.health().state() == Health.State.UP)).isTrue();
+      assertThat(Waiting.until(PATIENCE, () -> linked.health().state() == Health.State.UP))
+          .isTrue();
       assertThat(linked.drain()).succeedsWithin(PATIENCE);
 
       ADMIN.ok("user", "remove", "straggler");
@@ -358,7 +359,10 @@ class SecurityIT {
       assertThat(letsIn(address, sleeper)).isFalse();
       Eventually.passes(() -> assertThat(ADMIN.ok("status").out()).contains("late"));
       Eventually.passes(() ->
-          assertThat(linked.health().problems()).singleElement().asString().contains("admits nobody"));
+          assertThat(linked.health().problems())
+              .singleElement()
+              .asString()
+              .contains("admits nobody"));
       assertThat(letsIn(address, sleeper)).isFalse();
 
       Files.copy(KEYRING.of(Role.CACHE).users(), copy.resolve("users"), REPLACE_EXISTING);

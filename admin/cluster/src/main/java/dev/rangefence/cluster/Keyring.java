@@ -9,8 +9,8 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.node.ConfigFile;
 import dev.rangefence.node.PrivateFiles;
 import dev.rangefence.node.security.TlsFolder;
-import dev.rangefence.node.security.UsersFile.Listed;
 import dev.rangefence.node.security.UsersFile;
+import dev.rangefence.node.security.UsersFile.Listed;
 import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -102,8 +102,10 @@ public record Keyring(Path path) {
     }
     if (!Files.exists(own().users())) {
       User admin = User.of(EnumSet.allOf(Right.class), newSecret(ADMIN));
-      UsersFile.write(own().users(), new Listed(serialAfter(0), new TreeMap<>(Map.of(ADMIN, admin))));
+      UsersFile.write(
+          own().users(), new Listed(serialAfter(0), 0, new TreeMap<>(Map.of(ADMIN, admin))));
     }
+    stamp();
     write(list());
     return this;
   }
@@ -138,7 +140,7 @@ public record Keyring(Path path) {
   public void stamp() throws IOException {
     alone(() -> {
       if (!UsersFile.isStamped(own().users())) {
-        save(users());
+        save(users(), true);
       }
       return this;
     });
@@ -159,7 +161,7 @@ public record Keyring(Path path) {
     alone(() -> {
       SortedMap<String, User> users = users();
       users.computeIfPresent(name, (_, user) -> user.withNewestSecretOnly());
-      save(users);
+      save(users, true);
       return users;
     });
   }
@@ -167,8 +169,9 @@ public record Keyring(Path path) {
   private TlsFolder giveSecret(String name, Function<String, User> withSecret) throws IOException {
     return alone(() -> {
       SortedMap<String, User> users = users();
-      users.put(name, withSecret.apply(newSecret(name)));
-      save(users);
+      User now = withSecret.apply(newSecret(name));
+      User before = users.put(name, now);
+      save(users, before != null && !now.secretHashes().containsAll(before.secretHashes()));
       return ofUser(name);
     });
   }
@@ -192,13 +195,15 @@ public record Keyring(Path path) {
         return false;
       }
       Files.deleteIfExists(ofUser(name).loginFile());
-      save(users);
+      save(users, true);
       return true;
     });
   }
 
-  private void save(SortedMap<String, User> users) throws IOException {
-    write(new Listed(serialAfter(list().serial()), users));
+  private void save(SortedMap<String, User> users, boolean withdraws) throws IOException {
+    Listed before = list();
+    long serial = serialAfter(before.serial());
+    write(new Listed(serial, withdraws ? serial : before.withdrawnAt(), users));
   }
 
   /** It follows the clock, so that a keyring which replaces a leaked one is not outdated. */

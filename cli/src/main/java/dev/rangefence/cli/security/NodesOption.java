@@ -123,7 +123,10 @@ final class NodesOption {
           "the keyring has the new list, but %s. %s"
               .formatted(String.join(", ", objections), remedy));
     }
-    System.out.println("The list is in force on all " + nodes.size() + " running nodes. One with an older list now admits nobody.");
+    System.out.println(
+        "The list is in force on all "
+            + nodes.size()
+            + " running nodes. One with an older list now admits nobody.");
   }
 
   /** It comes second, since the controllers may admit this command only under the new list. */

@@ -86,7 +86,8 @@ final class Withdrawal {
   /** Takes all the steps, or says what has stopped them. It can be repeated. */
   List<String> carryOut() {
     if (!controllers.clusterVersion().join().isAtLeast(ClusterVersion.V0_6)) {
-      return List.of("until 'rangefence finish-upgrade', a node with an older list cannot be shut out");
+      return List.of(
+          "until 'rangefence finish-upgrade', a node with an older list cannot be shut out");
     }
     try (var caller = new Caller<>(network, UsersQuery.PROTOCOL, cluster.loop())) {
       List<String> objections = requireOfAll(caller, 0);
@@ -123,10 +124,21 @@ final class Withdrawal {
       return List.of("a cache server has just lost its lease");
     }
     List<Node> nodes = new ArrayList<>();
-    roll.live().forEach(it -> nodes.add(new Node("cache server " + it.name(), it.address(), false)));
-    roll.expired().forEach(it -> nodes.add(new Node("cache server " + it.name(), it.address(), true)));
-    controllers.status().join().controllers().forEach(at -> nodes.add(new Node("controller", at, true)));
-    cluster.storage().overview().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join().nodes()
+    roll.live()
+        .forEach(it -> nodes.add(new Node("cache server " + it.name(), it.address(), false)));
+    roll.expired()
+        .forEach(it -> nodes.add(new Node("cache server " + it.name(), it.address(), true)));
+    controllers
+        .status()
+        .join()
+        .controllers()
+        .forEach(at -> nodes.add(new Node("controller", at, true)));
+    cluster
+        .storage()
+        .overview()
+        .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+        .join()
+        .nodes()
         .forEach(it -> nodes.add(new Node("storage node " + it.name(), it.address(), true)));
     List<CompletableFuture<@Nullable String>> asked =
         nodes.stream().map(node -> require(caller, node, floor)).toList();

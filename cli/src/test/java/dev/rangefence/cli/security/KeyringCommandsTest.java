@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.cluster.Keyring;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Pem;
+import dev.rangefence.net.internal.Tls;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.TlsReloader;
 import dev.rangefence.node.security.UsersFile;
@@ -87,6 +89,40 @@ class KeyringCommandsTest {
 
     assertThatThrownBy(this::renew).hasMessageContaining(name + " is missing");
     assertThat(keyring.path().resolve("ca.key")).hasContent(key);
+  }
+
+  @Test
+  void aControllerWithAnEmptyFolderRequiresTheLatestWithdrawal(@TempDir Path data)
+      throws IOException {
+    assertThat(keyring.list().withdrawnAt()).isZero();
+    keyring.removeUser("leaver");
+    long removal = keyring.list().serial();
+    keyring.setUser("joiner", Set.of(Right.READ), List.of());
+    renew();
+
+    TlsFolder folder = keyring.of(Role.CONTROLLER);
+    Security security = folder.forNode(Role.CONTROLLER);
+    try (TlsReloader reloader = new TlsReloader(folder, Role.CONTROLLER, security)) {
+      reloader.keepFloorIn(data);
+    }
+
+    assertThat(Tls.of(security).fence().floor()).isEqualTo(removal);
+    assertThat(keyring.list().serial()).isGreaterThan(removal);
+  }
+
+  @Test
+  void aListThatWasEditedByHandGetsANewSerialOnce() throws IOException {
+    Path file = keyring.path().resolve("users");
+    long before = keyring.list().serial();
+    Files.writeString(file, Files.readString(file).replaceAll("leaver .*\n", ""));
+
+    keyring.stamp();
+    long after = keyring.list().serial();
+    keyring.stamp();
+    renew();
+
+    assertThat(after).isGreaterThan(before);
+    assertThat(UsersFile.read(keyring.of(Role.GATEWAY).users()).serial()).isEqualTo(after);
   }
 
   @Test

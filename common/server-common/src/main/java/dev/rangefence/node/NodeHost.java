@@ -104,7 +104,13 @@ public final class NodeHost implements Host, AutoCloseable {
   public synchronized Server server() {
     if (server == null) {
       server =
-          NettyServer.bind(settings.listen(), identity(), network.affiliation(), security(), this::takesUsersOf, own);
+          NettyServer.bind(
+              settings.listen(),
+              identity(),
+              network.affiliation(),
+              security(),
+              this::takesUsersOf,
+              own);
       long files =
           ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
               .getMaxFileDescriptorCount();
@@ -114,7 +120,8 @@ public final class NodeHost implements Host, AutoCloseable {
       server.answer(
           UsersQuery.PROTOCOL,
           loop(),
-          (caller, question) -> CompletableFuture.completedFuture(UsersQuery.answer(security(), caller, question)));
+          (caller, question) ->
+              CompletableFuture.completedFuture(UsersQuery.answer(security(), caller, question)));
     }
     return server;
   }

@@ -10,7 +10,9 @@ import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import org.junit.jupiter.api.Test;
 
-/** A client of 0.4 answers no roll call, so nothing would order its last write if it were killed. */
+/**
+ * A client of 0.4 answers no roll call, so nothing would order its last write if it were killed.
+ */
 final class OldWritersTest extends Story {
   private final RawClient old =
       new RawClient(
@@ -20,7 +22,8 @@ final class OldWritersTest extends Story {
   void onlyItsWritesThatNameAVersionAreTaken() {
     var revoked = (Reply.Committed) await(client.put("acl", "none"));
 
-    assertThat(((Reply.Refused) await(old.put("acl", "editor"))).why()).isEqualTo(Refusal.FORBIDDEN);
+    assertThat(((Reply.Refused) await(old.put("acl", "editor"))).why())
+        .isEqualTo(Refusal.FORBIDDEN);
     assertThat(await(old.put("new", "editor", new Condition.IfVersion(Version.ABSENT))))
         .isInstanceOf(Reply.Refused.class);
     assertThat(await(old.get("acl"))).isEqualTo("none");

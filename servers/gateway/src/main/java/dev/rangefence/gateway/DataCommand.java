@@ -47,8 +47,8 @@ sealed interface DataCommand {
               whole && first.next().isPresent()
                   ? turns.await(Turns.BYTES_IN_A_TURN).thenCompose(_ -> view.listAsync(cursor))
                   : CompletableFuture.completedFuture(first))
-          .thenCompose(all ->
-              turns.await(Turns.costOf(all.size(), all.keyBytes())).thenApply(_ -> all));
+          .thenCompose(
+              all -> turns.await(Turns.costOf(all.size(), all.keyBytes())).thenApply(_ -> all));
     }
   }
 

@@ -92,8 +92,7 @@ final class ExactReads {
     return from.shard()
         .client()
         .snapshotAsync(
-            view -> ClauseReader.read(view, clauses, from, nextRoom(ofRuns, from)),
-            timeout)
+            view -> ClauseReader.read(view, clauses, from, nextRoom(ofRuns, from)), timeout)
         .handle((found, failure) ->
             failure == null ? reply.apply(found, room) : Failures.ofRead(failure))
         .whenComplete((_, _) -> {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BoardFileTest {
   @TempDir Path folder;
@@ -32,6 +33,22 @@ class BoardFileTest {
     file.close();
     assertThat(file.name()).isNull();
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a board that is removed is never made again",
+      withExceptions = AssertionError.class)
+  void aRemovedFileIsMadeAgain() throws IOException {
+    BoardFile file = BoardFile.createIn(folder, "tmpfs");
+    try {
+      Files.delete(pathOf(file));
+      file.write(0, new byte[1]);
+
+      assertThat(pathOf(file)).exists();
+    } finally {
+      file.close();
+    }
   }
 
   @Test

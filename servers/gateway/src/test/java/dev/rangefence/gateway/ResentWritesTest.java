@@ -11,7 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A write was applied, its reply was lost, and the library sends it again on another connection. */
+/**
+ * A write was applied, its reply was lost, and the library sends it again on another connection.
+ */
 class ResentWritesTest {
   private final Rig broken = new Rig();
   private final Rig next = broken.atAnotherGateway("none");

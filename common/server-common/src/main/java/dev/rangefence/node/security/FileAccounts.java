@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The users of a {@link UsersFile}. The rights that it hands out are live: a user who is removed,
- * or given a new secret, loses them on the connections that are already open too.
- * Everybody loses them while the {@link UsersFence} finds the list outdated.
+ * or given a new secret, loses them on the connections that are already open too. Everybody loses
+ * them while the {@link UsersFence} finds the list outdated.
  */
 public final class FileAccounts implements Accounts {
   private static final Logger LOG = Log.named(FileAccounts.class.getName());
@@ -57,7 +57,7 @@ public final class FileAccounts implements Accounts {
   private final Set<String> names = ConcurrentHashMap.newKeySet();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final UsersFence fence;
-  private volatile UsersFile.Listed present = new UsersFile.Listed(0, new TreeMap<>());
+  private volatile UsersFile.Listed present = new UsersFile.Listed(0, 0, new TreeMap<>());
   private volatile @Nullable KeptFloor keptFloor;
   private @Nullable String textInForce;
   private volatile Optional<String> problem = Optional.empty();
@@ -71,6 +71,11 @@ public final class FileAccounts implements Accounts {
   /** Takes the floor from a node's data folder, and has {@link #keepFloor} write it there. */
   void keepFloorIn(Path dataFolder) throws IOException {
     keptFloor = new KeptFloor(dataFolder, fence);
+  }
+
+  /** For a controller that remembers nothing, and so may be all that is left of a cluster's. */
+  void takeFloorFromList() {
+    fence.raiseFloor(present.withdrawnAt());
   }
 
   void keepFloor() throws IOException {
@@ -142,7 +147,8 @@ public final class FileAccounts implements Accounts {
     if (contents.mistakes().isEmpty()) {
       problem = Optional.empty();
     } else {
-      users.replaceAll((name, user) -> user.narrowedBy(present.users().getOrDefault(name, User.NOBODY)));
+      users.replaceAll(
+          (name, user) -> user.narrowedBy(present.users().getOrDefault(name, User.NOBODY)));
       report(
           "the list withdraws rights, but grants none, until this is mended: "
               + contents.mistakes().getFirst());

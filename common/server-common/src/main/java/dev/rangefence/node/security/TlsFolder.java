@@ -45,7 +45,8 @@ public record TlsFolder(Path path) {
     checkCertificate(role);
     try {
       UsersFence fence = new UsersFence();
-      return Tls.forNode(authority(), certificate(), key(), new FileAccounts(users(), fence), fence);
+      return Tls.forNode(
+          authority(), certificate(), key(), new FileAccounts(users(), fence), fence);
     } catch (IOException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -84,9 +85,15 @@ public record TlsFolder(Path path) {
   private void require(String whose, Path... files) {
     for (Path file : files) {
       if (!Files.isReadable(file)) {
-        throw new IllegalArgumentException(
-            "cannot read " + file + ": name the folder that was made for " + whose);
+        throw new IllegalArgumentException(whyUnreadable(file, whose));
       }
     }
+  }
+
+  /** Inside a folder that is closed to this user, {@code notExists} is false too. */
+  String whyUnreadable(Path file, String whose) {
+    return Files.notExists(file) || Files.isRegularFile(path)
+        ? "cannot read " + file + ": name the folder that was made for " + whose
+        : "this user may not read " + file + ": check the owner and mode of it and of its folder";
   }
 }

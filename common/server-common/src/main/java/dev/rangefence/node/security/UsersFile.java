@@ -36,6 +36,7 @@ import java.util.stream.Stream;
  * keys, so whatever could be read in two ways is a mistake.
  *
  * <p>One comment holds the list's serial number, and a hash of the users that it was given to.
+ * Another holds the serial of its latest withdrawal.
  */
 public final class UsersFile {
   /** Where a node's HTTP port gives the {@link Listed#fingerprint} of the list that it enforces. */
@@ -47,6 +48,7 @@ public final class UsersFile {
   private static final String END = "# end";
 
   private static final Pattern STAMP = Pattern.compile("# serial (\\d{1,18})(?: .*)?");
+  private static final Pattern WITHDRAWAL = Pattern.compile("# withdrawn at (\\d{1,18})");
   private static final Pattern BLANKS = Pattern.compile("\\h+");
 
   // Possessive, or a very long word would overflow the stack.
@@ -70,8 +72,9 @@ public final class UsersFile {
    * One state of a keyring's users.
    *
    * @param serial higher for each later state, and 0 in a file that names none
+   * @param withdrawnAt the serial of the latest state that withdrew something, or 0
    */
-  public record Listed(long serial, SortedMap<String, User> users) {
+  public record Listed(long serial, long withdrawnAt, SortedMap<String, User> users) {
     /** The same for two lists only if they admit the same. Secrets' hashes keep it from a guess. */
     public String fingerprint() {
       return hash(text());
@@ -82,7 +85,10 @@ public final class UsersFile {
     }
 
     private String text() {
-      return HEADER + "\n" + (serial == 0 ? "" : stamp()) + linesOf(users) + END + "\n";
+      String numbers =
+          (serial == 0 ? "" : stamp())
+              + (withdrawnAt == 0 ? "" : "# withdrawn at " + withdrawnAt + "\n");
+      return HEADER + "\n" + numbers + linesOf(users) + END + "\n";
     }
   }
 
@@ -157,7 +163,9 @@ public final class UsersFile {
     return contents.list();
   }
 
-  /** Whether the file has a serial, and its users have not been edited by hand since it got that. */
+  /**
+   * Whether the file has a serial, and its users have not been edited by hand since it got that.
+   */
   public static boolean isStamped(Path file) throws IOException {
     return textOf(file).contains(read(file).stamp());
   }
@@ -175,14 +183,10 @@ public final class UsersFile {
     if (header < 0 || end < header) {
       throw new IOException(file + " does not run from '" + HEADER + "' to '" + END + "'");
     }
-    long serial =
-        lines.stream()
-            .map(STAMP::matcher)
-            .filter(Matcher::matches)
-            .mapToLong(stamp -> Long.parseLong(stamp.group(1)))
-            .min()
-            .orElse(0);
-    Contents contents = new Contents(new Listed(serial, new TreeMap<>()), new ArrayList<>());
+    long serial = numberIn(lines, STAMP);
+    long withdrawnAt = Math.min(serial, numberIn(lines, WITHDRAWAL));
+    Contents contents =
+        new Contents(new Listed(serial, withdrawnAt, new TreeMap<>()), new ArrayList<>());
     for (int index = 0; index < lines.size(); index++) {
       String place = file + ", line " + (index + 1) + ": ";
       String line = lines.get(index);
@@ -194,6 +198,16 @@ public final class UsersFile {
       }
     }
     return contents;
+  }
+
+  /** The lowest, if two files were merged, and 0 if there is none. */
+  private static long numberIn(List<String> lines, Pattern comment) {
+    return lines.stream()
+        .map(comment::matcher)
+        .filter(Matcher::matches)
+        .mapToLong(found -> Long.parseLong(found.group(1)))
+        .min()
+        .orElse(0);
   }
 
   private static String tidy(String line) {

@@ -31,7 +31,9 @@ public sealed interface UsersQuery {
   @Tag(1)
   record Ask() implements UsersQuery {}
 
-  /** See {@link UsersFile.Listed#fingerprint}. It is empty if the node's users are in no such file. */
+  /**
+   * See {@link UsersFile.Listed#fingerprint}. It is empty if the node's users are in no such file.
+   */
   @Tag(2)
   record InForce(String fingerprint) implements UsersQuery {
     /** Any thread may ask. */

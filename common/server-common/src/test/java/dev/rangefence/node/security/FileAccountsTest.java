@@ -39,7 +39,7 @@ class FileAccountsTest {
   }
 
   private void write(long serial, Map<String, User> users) throws IOException {
-    UsersFile.write(file, new UsersFile.Listed(serial, new TreeMap<>(users)));
+    UsersFile.write(file, new UsersFile.Listed(serial, 0, new TreeMap<>(users)));
   }
 
   @Test

@@ -16,7 +16,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may open a link to this node, and with what rights. */
-record AccessCheck(Identity node, Affiliation affiliation, Security security, Predicate<Protocol<?>> takesUsers) {
+record AccessCheck(
+    Identity node, Affiliation affiliation, Security security, Predicate<Protocol<?>> takesUsers) {
   /** The decision. */
   sealed interface Verdict {}
 
@@ -91,7 +92,9 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security, Pr
 
   /** Why this node cannot vouch for its list of users, if that concerns the caller. */
   private @Nullable String doubtAbout(Role caller, @Nullable Protocol<?> protocol) {
-    if ((caller == Role.CLIENT || caller == Role.GATEWAY) && protocol != null && !takesUsers.test(protocol)) {
+    if ((caller == Role.CLIENT || caller == Role.GATEWAY)
+        && protocol != null
+        && !takesUsers.test(protocol)) {
       return "it takes no users before the controllers have heard of it, or after it has left";
     }
     return caller == Role.CLIENT ? Tls.of(security).fence().problem().orElse(null) : null;

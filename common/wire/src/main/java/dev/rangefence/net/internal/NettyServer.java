@@ -17,8 +17,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A node's one port. */
 public final class NettyServer implements Server, AutoCloseable {
@@ -57,8 +57,14 @@ public final class NettyServer implements Server, AutoCloseable {
 
   /** The same for a node that, under TLS, takes clients and gateways only at times. */
   public static NettyServer bind(
-      Address address, Identity identity, Affiliation affiliation, Security security, Predicate<Protocol<?>> takesUsers, Loops loops) {
-    return new NettyServer(address, new AccessCheck(identity, affiliation, security, takesUsers), loops);
+      Address address,
+      Identity identity,
+      Affiliation affiliation,
+      Security security,
+      Predicate<Protocol<?>> takesUsers,
+      Loops loops) {
+    return new NettyServer(
+        address, new AccessCheck(identity, affiliation, security, takesUsers), loops);
   }
 
   /** Lowers the limit on connections. Those that are open stay. */

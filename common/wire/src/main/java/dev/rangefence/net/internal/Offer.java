@@ -51,7 +51,12 @@ final class Offer<M> {
         () -> {
           link.chargeTo(caller.budget());
           UsersGossip gossip =
-              UsersGossip.of(Tls.of(access.security()), access.node().role(), caller.peer(), caller.cluster(), done.version());
+              UsersGossip.of(
+                  Tls.of(access.security()),
+                  access.node().role(),
+                  caller.peer(),
+                  caller.cluster(),
+                  done.version());
           link.identify(caller.peer(), caller.cluster(), done.version(), gossip);
           link.sendControl(
               Control.callFor(done.version()),

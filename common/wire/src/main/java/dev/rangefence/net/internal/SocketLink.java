@@ -120,7 +120,10 @@ final class SocketLink<M> implements Link<M>, Wire.Owner, FrameReader.Sink {
    * Marks the handshake as done, which lets messages out while this process is in {@code cluster}.
    */
   void identify(
-      Peer peer, @Nullable ClusterId cluster, ClusterVersion version, @Nullable UsersGossip gossip) {
+      Peer peer,
+      @Nullable ClusterId cluster,
+      ClusterVersion version,
+      @Nullable UsersGossip gossip) {
     this.peerVersion = version;
     this.peer = gossip == null ? peer : gossip.peer();
     this.gossip = gossip;

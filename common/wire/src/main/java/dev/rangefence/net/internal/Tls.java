@@ -76,7 +76,12 @@ public final class Tls extends Security {
     }
     trust(server, authority).clientAuth(ClientAuth.OPTIONAL);
     Tls node =
-        new Tls(new TlsContexts(dialer, onlyJdk), new TlsContexts(server, onlyJdk), null, accounts, fence);
+        new Tls(
+            new TlsContexts(dialer, onlyJdk),
+            new TlsContexts(server, onlyJdk),
+            null,
+            accounts,
+            fence);
     node.hasRareKey = onlyJdk && !rareAuthority;
     return node;
   }
@@ -121,7 +126,8 @@ public final class Tls extends Security {
   /** A client, which checks nodes against {@code authority} and then logs in. */
   public static Tls forClient(Path authority, Login login) {
     boolean onlyJdk = needsJdk(authority);
-    return new Tls(new TlsContexts(dialer(authority), onlyJdk), null, login, Accounts.NONE, new UsersFence());
+    return new Tls(
+        new TlsContexts(dialer(authority), onlyJdk), null, login, Accounts.NONE, new UsersFence());
   }
 
   @Override

@@ -38,7 +38,9 @@ class HeldLink<M> implements Receiver<M> {
     link.deliverTo(this);
     link.attach(socket, cipher);
     link.begin(
-        () -> link.identify(Peer.trusted("", "peer", Role.CLIENT), null, ClusterVersion.CURRENT, null),
+        () ->
+            link.identify(
+                Peer.trusted("", "peer", Role.CLIENT), null, ClusterVersion.CURRENT, null),
         Unpooled.EMPTY_BUFFER);
   }
 
