@@ -285,7 +285,7 @@ class SecurityIT {
       assertThat(exit == 0 && letsIn(Address.loopback(port.port(0)), lodger))
           .as("the command succeeded, and the user still gets in")
           .isFalse();
-      Eventually.passes(() -> assertThat(ADMIN.ok("status").out()).contains("behind"));
+      awaitLeaseOf("behind");
       ADMIN.run("user", "confirm").fails(4, "the cache server behind at", "has another");
       assertThat(linked.get(KEY).found()).as("the application's own read").isTrue();
 
@@ -357,13 +357,16 @@ class SecurityIT {
                 .join(CACHE.toString())) {
       Address address = Address.loopback(port.port(0));
       assertThat(letsIn(address, sleeper)).isFalse();
-      Eventually.passes(() -> assertThat(ADMIN.ok("status").out()).contains("late"));
+      awaitLeaseOf("late");
       Eventually.passes(() ->
           assertThat(linked.health().problems())
               .singleElement()
               .asString()
               .contains("admits nobody"));
       assertThat(letsIn(address, sleeper)).isFalse();
+      Eventually.passes(() -> ADMIN.ok("move", "stranded", "--to", "late"));
+      as("writer").ok("put", "stranded", "relayed");
+      assertThat(as("reader").ok("get", "stranded").out()).isEqualTo("relayed");
 
       Files.copy(KEYRING.of(Role.CACHE).users(), copy.resolve("users"), REPLACE_EXISTING);
       Security reader = KEYRING.ofUser("reader").forClient();
@@ -402,6 +405,12 @@ class SecurityIT {
     String fingerprint = KEYRING.list().fingerprint();
     http.serve(UsersFile.PAGE, HttpEndpoint.Audience.ANYONE, () -> Response.text(200, fingerprint));
     return new Address("127.0.0.2", http.listen(new Address("0.0.0.0", 0)).port());
+  }
+
+  private static void awaitLeaseOf(String server) {
+    Eventually.passes(() ->
+        assertThat(CLUSTER.access().admin().status().join().servers())
+            .anyMatch(each -> each.name().equals(server)));
   }
 
   private static boolean letsIn(Address node, Security login) {
