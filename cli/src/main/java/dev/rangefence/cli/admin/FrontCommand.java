@@ -8,6 +8,7 @@ import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Output;
 import dev.rangefence.launcher.StoreAddress;
+import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.postgres.UnfitDatabaseException;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -173,6 +174,28 @@ public final class FrontCommand {
       @Parameters(paramLabel = "NAME", description = "The name in its keys.") String name) {
     Reservation.around(target, () -> database.change(admin -> admin.resume(name)));
     System.out.println("resumed");
+  }
+
+  @Command(
+      description =
+          "Make this database the one that the cluster reads, and let its fronted tables take"
+              + " writes. An ordinary fail-over needs no command.")
+  void release(
+      @Mixin(name = Target.MIXIN) Target target,
+      @Mixin Database database,
+      @Option(
+              names = "--without-cluster",
+              description =
+                  "Tell no cluster. Use it for a copy that none serves, or if the cluster is down"
+                      + " and the former primary is stopped. Otherwise reads can be stale.")
+          boolean withoutCluster) {
+    if (withoutCluster) {
+      database.change(FrontAdmin::releaseWithoutCluster);
+    } else {
+      PrimaryKeyOfClient key = PrimaryKeyOfClient.of(target);
+      database.change(admin -> admin.release(key, SystemClock.INSTANCE));
+    }
+    System.out.println("released");
   }
 
   @Command(description = "Stop fronting a table. The set-up stays.")

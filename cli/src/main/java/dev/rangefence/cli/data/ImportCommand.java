@@ -284,7 +284,7 @@ public final class ImportCommand extends TargetedCommand {
     try (BulkWriter writer = BulkWriter.of(client())) {
       return input.read(
           entry -> {
-            if (entry.key().equals(Fronted.RESERVATION)) {
+            if (Fronted.isOwnKey(entry.key())) {
               System.err.println(
                   "left out line %d, the mark of fronted tables: 'rangefence front add' writes that"
                       .formatted(entry.line()));

@@ -1,8 +1,11 @@
 package dev.rangefence.front;
 
 import dev.rangefence.core.internal.Fronted;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.postgres.Primary;
+import dev.rangefence.store.FrontedStore.Register;
 import dev.rangefence.store.FrontedStore.Standing;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -36,6 +39,7 @@ public final class FrontAdmin implements AutoCloseable {
   }
 
   private static final String NO_PRIVILEGE = "42501";
+  private static final String ONE_HOST = " Give --front only the host that is to be the primary.";
   private static final int SILENCE_MILLIS = 70_000;
 
   /** An array of names as SQL reads them, folded to small letters unless quoted, or null. */
@@ -45,10 +49,12 @@ public final class FrontAdmin implements AutoCloseable {
         from (select ?::text[] parts) given where parts is not null)
       """;
 
+  private final Primary address;
   private final Session session;
 
   public FrontAdmin(String url) {
-    this.session = new Session(Primary.at(url, false));
+    this.address = new Primary(url, false);
+    this.session = new Session(address.source());
   }
 
   /**
@@ -77,6 +83,9 @@ public final class FrontAdmin implements AutoCloseable {
       @Nullable List<String> columns) {
     transact(() -> {
       install();
+      if (routine.equals("add")) {
+        passFence();
+      }
       if (Schemas.spellsBigNumbersAsNumbers(session)) {
         // Setting up unasked would change the values of the names that exist.
         throw new Refused(
@@ -134,7 +143,10 @@ public final class FrontAdmin implements AutoCloseable {
 
   /** Has reads of the table go to the database, and its writers no longer wait. */
   public void pause(String name) {
-    transact(() -> session.run("select rangefence_front.pause(?)", name));
+    transact(() -> {
+      passFence();
+      session.run("select rangefence_front.pause(?)", name);
+    });
   }
 
   /** Undoes {@link #pause}, and mends triggers that are missing or disabled. */
@@ -143,8 +155,78 @@ public final class FrontAdmin implements AutoCloseable {
       if (exists("rangefence_front")) {
         install();
       }
+      passFence();
       session.run("select rangefence_front.resume(?)", name);
     });
+  }
+
+  /** For the commands that change no value. A new cluster needs one before it releases anything. */
+  private void passFence() throws SQLException {
+    session.run("set local rangefence_front.unfenced = on");
+  }
+
+  /** Makes the address's one primary the database that a cluster reads, and releases it (F15). */
+  public void release(Register cluster, Clock clock) {
+    PrimaryRecord record = new PrimaryRecord(clock);
+    record.use(cluster);
+    String host = solePrimary();
+    try (Connection database = address.open(host)) {
+      Sight sight = fenced(Sight.of(database));
+      record.replace(record.read(), database, sight, host);
+      record.release(database, sight, Thread::sleep);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Refused("interrupted", e);
+    } catch (SQLException e) {
+      throw new Refused(Session.describe(e), e);
+    }
+  }
+
+  /** Releases the address's one primary on the operator's word that no cluster reads another. */
+  public void releaseWithoutCluster() {
+    address.prefer(solePrimary());
+    try (session) {
+      fenced(session.sight());
+      session.run(Session.writing("rangefence_front.release()"));
+    } catch (SQLException e) {
+      throw new Refused(Session.describe(e), e);
+    }
+  }
+
+  private static Sight fenced(Sight sight) {
+    if (!sight.hasFence() || !sight.isPrimary()) {
+      throw new Refused(
+          "nothing was changed: log in at the primary as the fronting role, after a superuser has"
+              + " run this release's 'rangefence front setup' there",
+          null);
+    }
+    return sight;
+  }
+
+  /** A host that does not answer could be the one that is meant. */
+  private String solePrimary() {
+    List<String> primaries = new ArrayList<>();
+    for (String host : address.hosts()) {
+      try (Connection database = address.open(host)) {
+        if (Sight.of(database).isPrimary()) {
+          primaries.add(host);
+        }
+      } catch (SQLException e) {
+        throw new Refused(
+            "nothing was changed, since %s does not answer: %s%s"
+                .formatted(host, Session.describe(e), address.hosts().size() > 1 ? ONE_HOST : ""),
+            e);
+      }
+    }
+    if (primaries.size() != 1) {
+      throw new Refused(
+          primaries.isEmpty()
+              ? "nothing was changed, since the address leads to no primary"
+              : "nothing was changed, since %s each answer as the primary.%s"
+                  .formatted(String.join(" and ", primaries), ONE_HOST),
+          null);
+    }
+    return primaries.getFirst();
   }
 
   /** The set-up stays, so that the next {@link #add} needs no superuser. */

@@ -9,7 +9,6 @@ import dev.rangefence.store.FrontedStore;
 import dev.rangefence.store.StoreUnavailable;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,10 +23,11 @@ import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
 
-/** A cache server's connections to the fronted database: lease, canvass, relay, four for reads. */
+/** A cache server's connections to the fronted database: lease, relay, visits, four for reads. */
 public final class FrontedDatabase implements FrontedStore {
   private final DataSource source;
-  private final SolePrimary primary;
+  private final Succession succession;
+  private final Visits visits;
   private final Refusals refusals;
   private final Readers readers;
   private final Session leaseSession;
@@ -41,8 +41,6 @@ public final class FrontedDatabase implements FrontedStore {
    */
   private volatile @Nullable StoreUnavailable cutOff;
 
-  private volatile @Nullable PrimaryRun leasedBy;
-
   /**
    * Returns without waiting for the database to be reachable.
    *
@@ -53,10 +51,12 @@ public final class FrontedDatabase implements FrontedStore {
   }
 
   FrontedDatabase(String url, boolean tls, StandbyWait standbyWait, Clock clock) {
-    this.source = Primary.at(url, tls);
-    this.primary = new SolePrimary(Primary.candidates(url, tls), clock);
+    Primary address = new Primary(url, tls);
+    this.source = address.source();
+    this.succession = new Succession(address, clock);
+    this.visits = new Visits(address.hosts(), succession);
     this.refusals = new Refusals(clock);
-    this.readers = new Readers(source, primary, standbyWait, refusals);
+    this.readers = new Readers(source, succession, standbyWait, refusals);
     this.leaseSession = new Session(source);
   }
 
@@ -65,17 +65,16 @@ public final class FrontedDatabase implements FrontedStore {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            Duration age = primary.renew(leaseSession);
+            succession.renew(leaseSession);
             Schemas.check(leaseSession); // It may have been made anew since the session opened.
             Standing standing = standing(leaseSession, cluster);
             cutOff = null;
-            leasedBy = leaseSession.primaryRun();
-            return new Standing(
-                standing.generation(), standing.kept(), refusals.addedTo(standing), age);
+            return new Standing(standing.generation(), standing.kept(), refusals.addedTo(standing));
           } catch (SQLException e) {
             if (Session.WRONG_SCHEMA.equals(e.getSQLState()) || !Session.isRejection(e)) {
               readers.reconnect();
             }
+            visits.hurry();
             StoreUnavailable failure = failure(leaseSession, e);
             cutOff = PSQLState.isConnectionError(e.getSQLState()) ? failure : null;
             throw failure;
@@ -85,9 +84,19 @@ public final class FrontedDatabase implements FrontedStore {
   }
 
   @Override
-  public boolean isSuperseded() {
-    PrimaryRun last = leasedBy;
-    return last != null && primary.hasARival(last);
+  public void recordIn(Register register) {
+    succession.use(register);
+    visits.start(register);
+  }
+
+  /** For tests, which play the visits. */
+  Succession succession() {
+    return succession;
+  }
+
+  @Override
+  public Optional<String> warning() {
+    return succession.warning();
   }
 
   /** With no cluster, it is what the cluster that is served would be told. */
@@ -173,7 +182,7 @@ public final class FrontedDatabase implements FrontedStore {
   @Override
   public synchronized void relayTo(Owners owners) {
     stopRelay();
-    relay = new Relay(source, primary, owners);
+    relay = new Relay(source, succession, owners);
   }
 
   private synchronized void stopRelay() {
@@ -186,8 +195,8 @@ public final class FrontedDatabase implements FrontedStore {
   public void close() {
     stopRelay();
     readers.close();
+    visits.close();
     leaseThread.execute(leaseSession::close);
-    leaseThread.execute(primary::close);
     leaseThread.shutdown();
   }
 }

@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ final class Readers implements AutoCloseable {
   private static final int THREADS = 4;
   private static final int MAX_WAITING = 8192;
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final Duration LOGIN_PAUSE = Duration.ofMillis(500);
 
   /** The states of a name or column that is gone, no table, no schema, and row security. */
   private static final Set<String> UNREADABLE = Set.of("P0001", "42P01", "3F000", "42501");
@@ -60,15 +62,16 @@ final class Readers implements AutoCloseable {
   /** The last to rest is called first, since its process in the database is still warm. */
   private final Deque<Semaphore> resting = new ArrayDeque<>();
 
+  private final List<Session> sessions = new CopyOnWriteArrayList<>();
   private final AtomicInteger reconnects = new AtomicInteger();
-  private final SolePrimary primary;
+  private final Succession succession;
   private final StandbyWait standbyWait;
   private final Refusals refusals;
   private final List<Thread> threads;
 
-  Readers(DataSource source, SolePrimary primary, StandbyWait standbyWait, Refusals refusals) {
+  Readers(DataSource source, Succession succession, StandbyWait standbyWait, Refusals refusals) {
     this.refusals = refusals;
-    this.primary = primary;
+    this.succession = succession;
     this.standbyWait = standbyWait;
     Thread.Builder builder = Thread.ofPlatform().name("front-reader-", 1).daemon();
     threads = Stream.generate(() -> builder.start(() -> work(source))).limit(THREADS).toList();
@@ -151,6 +154,7 @@ final class Readers implements AutoCloseable {
 
   private void work(DataSource source) {
     try (Session session = new Session(source)) {
+      sessions.add(session);
       Queries queries = new Queries(session);
       Semaphore call = new Semaphore(0);
       int reconnected = 0;
@@ -161,12 +165,20 @@ final class Readers implements AutoCloseable {
           session.close();
         }
         try {
+          if (succession.isAstray(session)) {
+            session.close();
+          }
+          if (!logsIn(session, batch)) {
+            continue;
+          }
           List<String> keys = batch.stream().flatMap(read -> read.keys().stream()).toList();
           List<Row> rows = onceReplicated(session, queries.read(keys, batch.getFirst().probed()));
-          primary.confirm(session); // Afterwards, since a frozen primary answers once it thaws.
+          succession.confirm(session); // Afterwards, since a frozen primary answers once it thaws.
           refusals.clear(batch.getFirst().table());
           deliver(batch, rows);
-        } catch (SQLException e) {
+        } catch (SQLException | RuntimeException thrown) {
+          // A defect must fail this batch, and not end the thread.
+          SQLException e = thrown instanceof SQLException it ? it : new SQLException(thrown);
           StoreUnavailable failure =
               UNREADABLE.contains(String.valueOf(e.getSQLState()))
                   ? unreadable(Session.describe(e))
@@ -179,6 +191,22 @@ final class Readers implements AutoCloseable {
       }
     } catch (InterruptedException closed) {
       // Nobody is left to wait for the rest.
+    }
+  }
+
+  /** If the database takes no login, a reader that still has its session gets the batch. */
+  private boolean logsIn(Session session, List<Read> batch)
+      throws SQLException, InterruptedException {
+    try {
+      session.login();
+      return true;
+    } catch (SQLException e) {
+      if (sessions.stream().noneMatch(Session::isOpen)) {
+        throw e;
+      }
+      batch.forEach(this::enqueue);
+      Thread.sleep(LOGIN_PAUSE);
+      return false;
     }
   }
 

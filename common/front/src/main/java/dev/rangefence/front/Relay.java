@@ -32,13 +32,13 @@ final class Relay implements AutoCloseable {
       """;
 
   private final Session session;
-  private final SolePrimary primary;
+  private final Succession succession;
   private final Owners owners;
   private final Thread thread;
   private String lastFailure = "";
 
-  Relay(DataSource source, SolePrimary primary, Owners owners) {
-    this.primary = primary;
+  Relay(DataSource source, Succession succession, Owners owners) {
+    this.succession = succession;
     this.session = new Session(source);
     this.owners = owners;
     this.thread = Thread.ofPlatform().name("front-relay").daemon().start(this::run);
@@ -63,7 +63,7 @@ final class Relay implements AutoCloseable {
     ClusterId cluster = owners.cluster();
     Seat seat = new Seat(session, owners);
     while (cluster != null && cluster.equals(owners.cluster())) {
-      primary.leaveFormer(session);
+      succession.confirm(session);
       // The database frees the seat of a process that is paused or cut off.
       session.run("set idle_session_timeout = '1500ms'");
       if (Schemas.isOutdated(session)) {
@@ -82,7 +82,9 @@ final class Relay implements AutoCloseable {
     CompletableFuture<Optional<String>> trouble = owners.trouble();
     long tendNanos = System.nanoTime();
     while (cluster.equals(owners.cluster()) && !Thread.currentThread().isInterrupted()) {
-      primary.leaveFormer(session);
+      if (succession.isAstray(session)) {
+        return;
+      }
       rounds.turn();
       if (trouble.isDone() && System.nanoTime() - tendNanos >= 0) {
         session.run(

@@ -21,6 +21,10 @@ public final class Schemas {
   static final String OUTDATED =
       "release 0.4.0 made its triggers, so a superuser must run 'rangefence front setup' again";
 
+  static final String NO_FENCE =
+      "a fail-over could leave reads stale, until a superuser has run this release's 'rangefence"
+          + " front setup'";
+
   static final String LOSES_KEYS =
       "an early build of 0.4.1 made its triggers, so a superuser must run 'rangefence front setup'"
           + " again";
@@ -50,7 +54,7 @@ public final class Schemas {
     if (role.contains("$setup")) {
       throw new IllegalArgumentException("a role's name cannot contain $setup");
     }
-    String inBoth = scripts("generations", "tables", "privileges");
+    String inBoth = scripts("generations", "fence", "tables", "privileges");
     return script("setup")
         .formatted(
             "E'" + role.replace("\\", "\\\\").replace("'", "''") + "'",
@@ -60,17 +64,30 @@ public final class Schemas {
                 + scripts("state")
                 + inBoth
                 + scripts("unanswered", "posts", "writers", "commands", "relay", "leases", "reads")
-                + scripts("shortcuts"),
+                + scripts("shortcuts", "succession"),
             "set local search_path = rangefence_guard, pg_temp;\n"
                 + inBoth
                 + scripts("ddl", "guard"));
   }
 
+  /** It leaves out comments, so that the statement fits into one argument, as of psql -c. */
   private static String scripts(String... names) {
-    return Stream.of(names).map(name -> "\n" + script(name)).collect(joining());
+    return Stream.of(names)
+        .flatMap(name -> script(name).lines())
+        .filter(line -> !line.startsWith("--"))
+        .collect(joining("\n", "\n", "\n"));
   }
 
-  private static String script(String name) {
+  /** Two expressions are needed both in the schemas and where there are none. */
+  static String script(String name) {
+    return text(name).replace("{run}", expression("run")).replace("{origin}", expression("origin"));
+  }
+
+  private static String expression(String name) {
+    return text(name).replaceFirst("--.*\n", "").strip();
+  }
+
+  private static String text(String name) {
     try (InputStream text = requireNonNull(Schemas.class.getResourceAsStream(name + ".sql"))) {
       return new String(text.readAllBytes(), UTF_8);
     } catch (IOException e) {

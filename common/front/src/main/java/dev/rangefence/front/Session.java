@@ -2,6 +2,7 @@ package dev.rangefence.front;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.postgres.Primary;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -11,6 +12,7 @@ import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLState;
 import org.postgresql.util.ServerErrorMessage;
 
 /** One thread's connection, which is opened when it is needed. */
@@ -29,8 +31,8 @@ final class Session implements AutoCloseable {
 
   private final DataSource source;
   private final boolean checksSchemas;
-  private @Nullable Connection connection;
-  private @Nullable PrimaryRun primaryRun;
+  private volatile @Nullable Connection connection;
+  private @Nullable Sight sight;
   private int logins;
 
   /** A session of the fronting role. Each connection first checks the schemas. */
@@ -88,10 +90,28 @@ final class Session implements AutoCloseable {
     return row;
   }
 
-  /** The primary that the connection has reached. */
-  PrimaryRun primaryRun() throws SQLException {
+  /** What the database said of itself at the login. */
+  Sight sight() throws SQLException {
     connection();
-    return requireNonNull(primaryRun);
+    return requireNonNull(sight);
+  }
+
+  String host() throws SQLException {
+    return Primary.hostOf(connection());
+  }
+
+  boolean isOpen() {
+    return connection != null;
+  }
+
+  /** A transaction that calls one routine, and may write whatever the database's defaults are. */
+  static String writing(String call) {
+    return "begin isolation level read committed, read write; select %s; commit".formatted(call);
+  }
+
+  /** With this state, a server fails misses too. */
+  static SQLException unavailable(String why) {
+    return new SQLException(why, PSQLState.CONNECTION_FAILURE.getState());
   }
 
   /** It changes with each new connection, which has lost the last one's settings. */
@@ -110,7 +130,7 @@ final class Session implements AutoCloseable {
         // Below the usual deadlock_timeout, so that this session gives way and no migration does.
         run("set lock_timeout = '500ms'; set statement_timeout = '8s'");
         run("set exit_on_error = off"); // Our functions catch errors of their own.
-        primaryRun = PrimaryRun.of(open).orElseThrow(() -> Canvass.unavailable("it is a standby"));
+        sight = Sight.of(open);
         if (checksSchemas) {
           Schemas.check(this);
         }

@@ -44,7 +44,11 @@ begin
     format($body$
       declare was text; became text; done text;
       begin
-        if tg_op = 'TRUNCATE' then perform truncated(%4$L, tg_relid, %5$L); return null; end if;
+        if tg_level = 'STATEMENT' then
+          if not is_released() then perform await_release_of_rows() where is_part_of(tg_relid, %5$L); end if;
+          if tg_op = 'TRUNCATE' then perform truncated(%4$L, tg_relid, %5$L); end if;
+          return null;
+        end if;
         if tg_op = 'UPDATE' then
           begin
             if %6$s *= %7$s then return null; end if;

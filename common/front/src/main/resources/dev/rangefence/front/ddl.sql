@@ -41,7 +41,7 @@ begin
     -- PostgreSQL has not yet checked the user's right.
     if exists (select from fronted f, tree(f) part join pg_class c on c.oid = part
         where c.relkind = 'p' and pg_has_role(session_user, c.relowner, 'member')) then
-      perform suspend();
+      perform await_release(), suspend();
     end if;
   end if;
 end $$;
@@ -126,7 +126,7 @@ begin
       raise;
   end;
   if state() > 0 and shape() = opened('shape') and not snapshot_may_hide_ddl() then return false; end if;
-  perform suspend();
+  perform await_release(), suspend();
   return true;
 end $$;
 

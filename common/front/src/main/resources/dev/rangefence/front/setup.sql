@@ -23,6 +23,7 @@ declare
   event pg_catalog.text;
   found_format int;
   has_old_table boolean;
+  succession pg_catalog.jsonb;
 begin
 %s
 set local search_path = pg_catalog, pg_temp;
@@ -69,6 +70,12 @@ else
   definitions := array(select substr(prosrc, 3)::json from pg_proc
     where pronamespace = to_regnamespace('rangefence_front') and starts_with(proname, 'definition_'));
 end if;
+
+-- A database that waits for its release goes on waiting. One that had no fence takes writes as before.
+select jsonb_object_agg(relname, pg_sequence_last_value(oid)) into succession from pg_class
+  where relnamespace = to_regnamespace('rangefence_front') and relkind = 'S'
+    and relname in ('released', 'holder', 'lineage', 'nominee', 'nominator');
+perform set_config('rangefence_front.unfenced', 'on', true);
 
 -- The roles that were granted all that a dump reads.
 with dumped as (select c.oid, relowner, relacl from pg_class c join pg_namespace n on n.oid = relnamespace
@@ -130,6 +137,8 @@ execute format('create schema rangefence_front authorization %%I', fronting);
 perform set_config('role', fronting, true);
 execute $schema$
 %s$schema$;
+perform setval(format('rangefence_front.%%I', key), value::bigint)
+  from jsonb_each_text(coalesce(succession, jsonb_build_object('released', rangefence_front.this_run())));
 perform rangefence_front.adopt(definitions, changes_hands);
 if dumpers is not null then
   execute format('grant usage on schema rangefence_front to %%1$s;
@@ -145,7 +154,8 @@ perform rangefence_guard.arm_again(were_armed);
 for spare in select s ->> 1 as name, tgrelid::regclass as part, tgfoid::regprocedure as called
     from unnest(spares) s join pg_trigger on tgrelid = (s ->> 0)::oid join pg_proc p on p.oid = tgfoid
     where tgname = regexp_replace(s ->> 1, '[0-9]+', 'truncate') and pronamespace = to_regnamespace('rangefence_front') loop
-  execute format('create or replace trigger %%1$I before truncate on %%2$s execute function %%3$s;
+  execute format('create or replace trigger %%1$I before insert or update or delete or truncate on %%2$s
+    execute function %%3$s;
     alter table only %%2$s enable always trigger %%1$I', spare.name, spare.part, spare.called);
 end loop;
 keeper := (select pg_get_userbyid(nspowner) from pg_namespace where nspname = 'rangefence_guard');
@@ -161,5 +171,6 @@ foreach event in array '{before_ddl,after_drop,after_ddl}'::text[] loop
   execute format('alter event trigger %%1$I enable always; alter event trigger %%1$I owner to %%2$I',
     'rangefence_' || event, keeper);
 end loop;
+set local rangefence_front.unfenced = '';
 set local search_path to default;
 end $setup$;

@@ -119,20 +119,22 @@ begin atomic
   select unnest(parts)
   except
   select tgrelid from pg_trigger where tgrelid = any (parts) and tgfoid = (select trigger_function(f))
-    and (tgtype = 34 or tgtype = 29 and tgname = trigger_name(f, 'row')) and not tgdeferrable
+    and (tgtype = 62 or tgtype = 29 and tgname = trigger_name(f, 'row')) and not tgdeferrable
     and starts_with(tgname, 'rangefence_') and tgenabled = 'A' and tgqual is null and cardinality(tgattr) = 0
     group by tgrelid having min(tgtype) <> max(tgtype);
 end;
 
--- A part that has such a trigger keeps its name.
+-- The trigger for statements, which closes the generation for TRUNCATE, and has every write wait for the release (F14).
+-- It stays on while the table is paused. A part that has one keeps its name, also if that is only for TRUNCATE.
 create function arm_truncate(f fronted, part regclass, kind text) returns void language plpgsql as $$
 declare
   called name := coalesce(
-    (select min(tgname::text) from pg_trigger where tgrelid = part and tgfoid = trigger_function(f) and tgtype = 34
+    (select min(tgname::text) from pg_trigger where tgrelid = part and tgfoid = trigger_function(f) and tgtype in (34, 62)
       and starts_with(tgname, 'rangefence_')),
     trigger_name(f, kind));
 begin
-  perform run_ddl(format('create or replace trigger %I before truncate on %s execute function rangefence_front.%I()',
+  perform run_ddl(format('create or replace trigger %I before insert or update or delete or truncate on %s
+    execute function rangefence_front.%I()',
     called, part, 'changed_' || f.name));
   perform run_ddl(format('alter table only %s enable always trigger %I', part, called));
 end $$;

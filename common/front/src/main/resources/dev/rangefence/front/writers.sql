@@ -73,14 +73,16 @@ begin
 end $$;
 
 -- A partition keeps its trigger when it is detached. The table's name comes from the latest catalog, whatever
--- the snapshot. No generation opens under this lock, so the name cannot come to stand for it unnoticed.
+-- the snapshot.
+create function is_part_of(part regclass, fronted_table text[]) returns boolean language sql volatile
+  return fronted_table = (pg_identify_object_as_address('pg_class'::regclass,
+    coalesce(pg_partition_root(part), part), 0)).object_names;
+
+-- No generation opens under this lock, so the name cannot come to stand for the part unnoticed.
 create function truncated(name text, part regclass, fronted_table text[]) returns void language plpgsql as $$
 begin
   lock table open_ddl in row exclusive mode;
-  if fronted_table = (pg_identify_object_as_address('pg_class'::regclass,
-      coalesce(pg_partition_root(part), part), 0)).object_names then
-    perform lose_key(name);
-  end if;
+  if is_part_of(part, fronted_table) then perform lose_key(name); end if;
 end $$;
 
 create function intent(key bytea, secret bigint) returns bigint language sql immutable
@@ -119,6 +121,7 @@ declare
   has_all boolean;
   done text;
 begin
+  done := await_release_of_rows(); -- A subscription fires no trigger for its statements.
   -- The next fill would otherwise have to flush it (F5).
   if current_setting('synchronous_commit') = 'off' then set local synchronous_commit = local; end if;
   if list = '' then

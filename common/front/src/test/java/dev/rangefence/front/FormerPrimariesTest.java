@@ -5,286 +5,438 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Key;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Clock;
+import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.postgres.Primary;
 import dev.rangefence.store.FrontedStore;
-import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A standby is promoted, and the former primary runs on (F14). The servers' clock is held. */
+/**
+ * A standby is promoted, and the former primary may run on (F14 to F16). The servers' clock is
+ * held, and the test plays their visits.
+ */
 final class FormerPrimariesTest extends Stage {
-  private static final Duration RENEWAL = Duration.ofMillis(400);
+  private static final String FENCED = "rangefence front release";
+  private static final String TWO_PRIMARIES = "each answer as the primary";
+  private static final String GONE_ON = "the cluster has gone on to another";
 
   private volatile Duration time = Duration.ZERO;
   private volatile Duration suspended = Duration.ZERO;
+  private final Clock held =
+      new Clock() {
+        @Override
+        public long nanos() {
+          return time.toNanos();
+        }
+
+        @Override
+        public long wallMillis() {
+          return time.plus(suspended).toMillis();
+        }
+      };
+
+  private MemoryRegister register = new MemoryRegister(CLUSTER);
   private LocalPostgres standby;
   private MovingName name;
 
   @BeforeEach
-  void addAStandby() throws IOException {
-    server.backUpTo(folder.resolve(databaseName), true);
-    standby = keep(start(databaseName, 1));
+  void addAStandby() throws Exception {
+    rewrite("await_release", "since + 15", "since + 0");
+    visit(serverAt(server.port()), server.port());
+    standby = newStandby("");
     name = keep(new MovingName(server.port()));
   }
 
-  private FrontedDatabase serverAt(int... ports) {
-    String hosts = Arrays.stream(ports).mapToObj(port -> "127.0.0.1:" + port).collect(joining(","));
-    Clock held =
-        new Clock() {
-          @Override
-          public long nanos() {
-            return time.toNanos();
-          }
+  private LocalPostgres newStandby(String suffix, String... settings) {
+    server.backUpTo(folder.resolve(databaseName + suffix), true);
+    return keep(start(databaseName + suffix, 1, settings));
+  }
 
-          @Override
-          public long wallMillis() {
-            return time.plus(suspended).toMillis();
-          }
-        };
-    return keep(
-        new FrontedDatabase(
-            url("owner").replace("127.0.0.1:" + server.port(), hosts), false, held));
+  private String urlAt(String user, int... ports) {
+    String hosts = Arrays.stream(ports).mapToObj(port -> "127.0.0.1:" + port).collect(joining(","));
+    return url(user).replace("127.0.0.1:" + server.port(), hosts);
+  }
+
+  private FrontedDatabase serverAt(int... ports) {
+    FrontedDatabase started = keep(new FrontedDatabase(urlAt("owner", ports), false, held));
+    started.succession().use(register);
+    return started;
+  }
+
+  private void visit(FrontedDatabase visitor, int... ports) throws InterruptedException {
+    for (int port : ports) {
+      visitor.succession().visit("127.0.0.1:" + port, this::pass);
+    }
   }
 
   /** Each of its sessions is then with the present primary. */
-  private void warmUp(int... ports) {
+  private void warmUp(int... ports) throws InterruptedException {
     cache = serverAt(ports);
+    visit(cache, ports);
     assertThat(standing().generation()).isNotZero();
     for (int i = 0; i < 40; i++) {
       assertThat(read("acl/1")).contains("read");
     }
   }
 
-  private Session promoteAndRevoke() throws SQLException {
-    standby.promote();
-    String there = url("rangefence").replace(":" + server.port(), ":" + standby.port());
-    Session session = keep(new Session(Primary.at(there, false), false));
-    session.run("reset all; " + REVOKE);
-    pass(RENEWAL);
+  private Session at(LocalPostgres database) throws SQLException {
+    Session session =
+        keep(new Session(Primary.at(urlAt("rangefence", database.port()), false), false));
+    session.run("reset all");
     return session;
+  }
+
+  private void assertFenced(LocalPostgres database, String change) {
+    assertThatThrownBy(() -> at(database).run(change)).hasMessageContaining(FENCED);
+  }
+
+  /** The first try asks for the release, and the visit grants it. */
+  private void promoteAndRevoke(FrontedDatabase visitor, int port) throws Exception {
+    standby.promote();
+    assertFenced(standby, REVOKE);
+    visit(visitor, port);
+    at(standby).run(REVOKE);
   }
 
   private void pass(Duration some) {
     time = time.plus(some);
   }
 
-  @Test
-  void twoPrimariesGiveNoLeaseAndNoMissUntilOneHasGone() throws Exception {
-    warmUp(name.port(), standby.port());
-    promoteAndRevoke();
-    String both = "127.0.0.1:%d and 127.0.0.1:%d".formatted(name.port(), standby.port());
-    assertThatThrownBy(this::standing).hasMessageContaining(both);
-    assertThatThrownBy(() -> read("acl/2")).hasMessageContaining(both);
-
-    name.moveTo(0);
+  /** The first request finds that its session is with a former primary. */
+  private void assertFollows(String privilege) {
+    cache.lease(CLUSTER).exceptionally(_ -> null).join();
     standing();
-    assertThat(read("acl/1")).contains("none");
+    assertThat(read("acl/1")).contains(privilege);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        REVOKE,
+        "delete from grants where securable = 99",
+        "insert into grants values (null)",
+        "truncate grants",
+        "alter table grants alter privilege type text using 'none'",
+        "drop table grants"
+      })
+  void aSuccessorThatIsOutOfReachTakesNoWrite(String change) throws Exception {
+    warmUp(server.port());
+    standby.promote();
+    assertFenced(standby, change);
+    assertThat(standing().generation()).isNotZero();
   }
 
   @Test
-  void leasesReadsAndTheRelayFollowANameThatMoves() throws Exception {
-    warmUp(name.port());
-    relay.close();
-    String seated = "exists (select from pg_locks where classid = 1380339201)";
-    await("not " + seated);
-    cache.relayTo(this);
-    await(seated);
-    Session successor = promoteAndRevoke();
-    name.moveTo(standby.port());
-    assertThatThrownBy(this::standing).hasMessageContaining("another primary");
-    standing();
-    assertThat(read("acl/1")).contains("none");
+  void aPausedTableIsFencedToo() throws Exception {
+    admin.pause("acl");
+    standby.close();
+    standby = newStandby("paused");
+    standby.promote();
+    assertFenced(standby, REVOKE);
+    assertFenced(standby, "alter table grants alter privilege type text using 'none'");
+  }
 
-    superuser = successor;
-    superuser.run("set statement_timeout = '8s'");
-    await("exists (select from rangefence_front.sealed_opening)");
-    assertThat(standing().kept()).containsExactly("acl");
+  @Test
+  void otherTablesTakeWritesMeanwhile() throws Exception {
+    standby.promote();
+    Session session = at(standby);
+    session.run("create table other(id int); insert into other values (1)");
+    assertThat(session.text("select id from other")).contains("1");
+  }
+
+  @Test
+  void setupDoesNotReleaseASuccessorNorFenceAPrimary() throws Exception {
+    standby.promote();
+    at(standby).run(Schemas.guardFor("owner"));
+    assertThat(at(standby).text("select rangefence_front.is_released()")).contains("f");
+    setUp();
+    assertThat(owner.text("select rangefence_front.is_released()")).contains("t");
+  }
+
+  @Test
+  void aWriterWaitsForTheReleaseAndNeedsNoCommand() throws Exception {
+    warmUp(server.port(), standby.port());
+    standby.promote();
+    superuser = at(standby);
+    owner = superuser;
+    superuser.run("set rangefence_front.unfenced = on");
+    rewrite("await_release", "since + 0", "since + 3600");
+    CompletableFuture<Void> commit = begin(at(standby), REVOKE);
+    await("pg_sequence_last_value('rangefence_front.wanted') # rangefence_front.this_run() < 2^40");
+    visit(cache, standby.port());
+    commit.join();
+  }
+
+  @Test
+  void theReleaseComesOnlyOnceNoServerCanAnswerFromThePredecessor() throws Exception {
+    warmUp(server.port());
+    standby.promote();
+    assertFenced(standby, REVOKE);
+    Duration leased = time;
+    serverAt(standby.port())
+        .succession()
+        .visit(
+            "127.0.0.1:" + standby.port(),
+            wait -> {
+              assertFenced(standby, REVOKE);
+              pass(wait);
+            });
+    assertThat(time.minus(leased)).isGreaterThan(FrontedStore.TERM);
+    at(standby).run(REVOKE);
+    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("another primary");
+    assertThatThrownBy(this::standing).hasMessageContaining("another primary");
+  }
+
+  @Test
+  void twoPrimariesGiveNoLeaseAndNoMissUntilOneHasGone() throws Exception {
+    warmUp(name.port(), standby.port());
+    promoteAndRevoke(cache, standby.port());
+    assertThatThrownBy(this::standing).hasMessageContaining(TWO_PRIMARIES);
+    assertThatThrownBy(() -> read("acl/2")).hasMessageContaining(TWO_PRIMARIES);
+
+    name.moveTo(0);
+    visit(cache, name.port());
+    assertFollows("none");
+  }
+
+  @Test
+  void aFailOverIsFollowedWithNoWriter() throws Exception {
+    warmUp(name.port(), standby.port());
+    name.moveTo(0);
+    standby.promote();
+    visit(cache, name.port(), standby.port());
+    at(standby).run(REVOKE);
+    assertFollows("none");
+  }
+
+  @Test
+  void aNameThatMovesIsFollowedAndItsFormerPrimaryTakesNoMoreWrites() throws Exception {
+    warmUp(name.port());
+    name.moveTo(standby.port());
+    promoteAndRevoke(cache, name.port());
+    assertFollows("none");
+    assertFenced(server, REVOKE);
+
+    name.moveTo(server.port());
+    visit(cache, name.port());
+    assertFenced(server, REVOKE);
+    assertThat(read("acl/1")).contains("none");
   }
 
   /** The lease's thread may be held up for much longer than a reader is. */
   @Test
   void aMissThatAFrozenPrimaryAnswersOnceItThawsFails() throws Exception {
-    warmUp(name.port(), standby.port());
+    warmUp(name.port());
     name.freeze();
-    promoteAndRevoke();
-    pass(FrontedStore.TERM);
+    promoteAndRevoke(serverAt(standby.port()), standby.port());
     var miss = cache.fill(Key.of("sql/acl/1"));
     var snapshot = cache.readTogether(List.of(Key.of("sql/acl/1")));
     name.thaw();
-    assertThatThrownBy(miss::join).hasMessageContaining("each answer as the primary");
-    assertThatThrownBy(snapshot::join).hasMessageContaining("each answer as the primary");
+    assertThatThrownBy(miss::join).hasMessageContaining("another primary");
+    assertThatThrownBy(snapshot::join).hasMessageContaining("another primary");
   }
 
   @Test
   void aSuspendedMachineAsksAgainBeforeItsFirstMiss() throws Exception {
-    warmUp(name.port());
-    promoteAndRevoke();
-    name.moveTo(standby.port());
-    suspended = FrontedStore.TERM;
+    warmUp(server.port());
+    Duration before = time;
+    promoteAndRevoke(serverAt(standby.port()), standby.port());
+    suspended = time.minus(before);
+    time = before;
     assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("another primary");
   }
 
   @Test
-  void theFormerPrimaryIsNotUsedWhileItsSuccessorIsDown() throws Exception {
+  void aServerThatCannotReadTheRecordAnswersForOneTermAtMost() throws Exception {
+    warmUp(server.port());
+    register.setReachable(false);
+    pass(FrontedStore.USABLE_TERM);
+    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("out of reach");
+    assertThatThrownBy(this::standing).hasMessageContaining("out of reach");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartedServerDoesNotUseARestartedFormerPrimary(boolean keepsTheTimeline)
+      throws Exception {
     warmUp(server.port(), standby.port());
-    promoteAndRevoke();
-    assertThatThrownBy(this::standing).hasMessageContaining("each answer as the primary");
-    standby.close();
-    assertThatThrownBy(this::standing).hasMessageContaining("was promoted after it");
-    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("was promoted after it");
-  }
-
-  @Test
-  void aStandbyThatIsSilentOrDownCostsNoLease() {
-    name.moveTo(standby.port());
-    warmUp(server.port(), name.port());
-    name.freeze();
-    pass(RENEWAL);
-    assertThat(standing().generation()).isNotZero();
-    standby.close();
-    name.thaw();
-    pass(RENEWAL);
-    assertThat(standing().generation()).isNotZero();
-  }
-
-  @Test
-  void aSuccessorWhoseLoginsAreSlowVoidsTheLeaseThatRuns() throws Exception {
-    name.moveTo(standby.port());
-    warmUp(server.port(), name.port());
-    awaitAKeptSessionAtTheStandby();
-    name.holdLogins();
-    promoteAndRevoke();
-    cache.lease(CLUSTER).exceptionally(_ -> null).join();
-    for (int tries = 0; tries < 400 && !cache.isSuperseded(); tries++) {
-      Thread.sleep(10);
+    if (keepsTheTimeline) {
+      standby.close();
+      Files.delete(folder.resolve(databaseName + "/data/standby.signal"));
+      standby = keep(start(databaseName, 1));
+    } else {
+      standby.promote();
     }
-    assertThat(cache.isSuperseded()).isTrue();
-    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("each answer as the primary");
-    assertThatThrownBy(this::standing).hasMessageContaining("each answer as the primary");
+    assertFenced(standby, REVOKE);
+    visit(cache, standby.port());
+    at(standby).run(REVOKE);
+    standby.close();
+    restartThePrimary();
+
+    cache = serverAt(server.port(), standby.port());
+    assertFenced(server, REVOKE);
+    visit(cache, server.port(), standby.port(), server.port());
+    assertThatThrownBy(this::standing).hasMessageContaining(GONE_ON);
+    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining(GONE_ON);
+
+    standby = keep(start(databaseName, 1));
+    visit(cache, standby.port());
+    assertFollows("none");
+    assertFenced(server, REVOKE);
   }
 
-  /** A host is asked again only once it has answered. */
-  private void awaitAKeptSessionAtTheStandby() {
-    for (int before = name.logins(); name.logins() == before; ) {
-      pass(RENEWAL);
-      standing();
-    }
+  private void restartThePrimary() {
+    server.sql("checkpoint");
+    server.close();
+    server = start("primary", 0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it looks like a standby that has died, which must not stop reads",
-      withExceptions = AssertionError.class)
-  void aSuccessorThatIsOutOfReachEndsTheLeases() throws Exception {
-    name.moveTo(standby.port());
-    warmUp(server.port(), name.port());
-    name.freeze();
-    promoteAndRevoke();
-    pass(FrontedStore.TERM);
-    assertThatThrownBy(this::standing).isInstanceOf(CompletionException.class);
+  void aPrimaryThatRestartsAgainBeforeItsReleaseIsStillFollowed() throws Exception {
+    cache = serverAt(server.port());
+    for (int restart = 0; restart < 3; restart++) {
+      restartThePrimary();
+      assertThatThrownBy(() ->
+              cache
+                  .succession()
+                  .visit(
+                      "127.0.0.1:" + server.port(),
+                      _ -> {
+                        throw new InterruptedException();
+                      }))
+          .isInstanceOf(InterruptedException.class);
+    }
+    visit(cache, server.port());
+    at(server).run(REVOKE);
+    assertFollows("none");
+  }
+
+  @Test
+  void aNewServerWaitsForTheHostOfThePredecessor() throws Exception {
+    warmUp(server.port(), standby.port());
+    promoteAndRevoke(cache, standby.port());
+    cache = serverAt(standby.port(), server.port());
+    assertThatThrownBy(this::standing).hasMessageContaining("has yet to answer");
+  }
+
+  @Test
+  void aStandbyThatIsDownCostsNoLeaseAndIsReported() throws Exception {
+    standby.close();
+    warmUp(server.port(), standby.port());
+    assertThat(cache.warning().orElseThrow()).contains("no login at 127.0.0.1:" + standby.port());
   }
 
   /** It stands for any refusal, such as that of a server with no free connection. */
-  private void refuseLogins(LocalPostgres at) {
-    at.sql("alter database " + databaseName + " connection limit 0");
+  private void refuseLogins() {
+    server.sql("alter database " + databaseName + " connection limit 0");
   }
 
   @Test
-  void aPrimaryThatRefusesLoginsStillGivesLeases() {
+  void aPrimaryThatRefusesLoginsStillGivesLeasesAndMisses() throws Exception {
     warmUp(server.port(), standby.port());
-    refuseLogins(server);
+    refuseLogins();
+    visit(cache, server.port());
     pass(FrontedStore.TERM);
     assertThat(standing().generation()).isNotZero();
+    superuser.run("begin; lock table grants");
+    var first = cache.fill(Key.of("sql/acl/1"));
+    await("exists (select from pg_locks where not granted)");
+    var second = cache.peek(Key.of("sql/acl/2"));
+    superuser.run("commit");
+    assertThat(first.join().value().toUtf8()).contains("alice");
+    assertThat(second.join().value().toUtf8()).contains("bob");
   }
 
   @Test
-  void aSuccessorThatRefusesLoginsIsNoticed() throws Exception {
+  void aDrillThatWritesNothingLeavesThePrimaryAsItWas() throws Exception {
     warmUp(server.port(), standby.port());
-    promoteAndRevoke();
-    refuseLogins(standby);
-    assertThatThrownBy(this::standing).hasMessageContaining("each answer as the primary");
-    cache = serverAt(server.port(), standby.port());
-    assertThatThrownBy(this::standing).hasMessageContaining("may be a primary too");
-  }
-
-  @Test
-  void aNameThatMovesToASuccessorThatRefusesLoginsIsNoticed() throws Exception {
-    warmUp(name.port());
-    promoteAndRevoke();
-    refuseLogins(standby);
-    name.moveTo(standby.port());
-    assertThatThrownBy(this::standing).hasMessageContaining("too many connections");
-    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("too many connections");
+    standby.promote();
+    visit(cache, standby.port());
+    assertThatThrownBy(this::standing).hasMessageContaining(TWO_PRIMARIES);
+    standby.close();
+    visit(cache, standby.port());
+    assertThat(standing().generation()).isNotZero();
   }
 
   @Test
   void readsReturnOnceADrillsHostIsAStandbyAgainThoughTransactionsAreSerializable()
       throws Exception {
-    name.moveTo(standby.port());
-    warmUp(server.port(), name.port());
-    promoteAndRevoke();
-    assertThatThrownBy(this::standing).hasMessageContaining("each answer as the primary");
+    warmUp(server.port(), standby.port());
+    promoteAndRevoke(cache, standby.port());
     standby.close();
-    server.backUpTo(folder.resolve(databaseName + "again"), true);
-    keep(start(databaseName + "again", 1, "default_transaction_isolation=serializable"));
-    assertThat(standing().generation()).isNotZero();
+    visit(cache, standby.port(), server.port());
+    assertThatThrownBy(this::standing).hasMessageContaining(GONE_ON);
+    newStandby("again", "default_transaction_isolation=serializable");
+    visit(cache, standby.port(), server.port());
+    assertFollows("read");
   }
 
   @Test
-  void twoNamesOfOnePrimaryAreOnePrimary() {
-    warmUp(server.port(), name.port());
-  }
-
-  private List<FrontedDatabase> serversThatShare(int count) {
-    List<FrontedDatabase> all = Stream.generate(() -> serverAt(name.port())).limit(count).toList();
-    all.forEach(each -> each.lease(CLUSTER).join());
-    return all;
-  }
-
-  @Test
-  void twentyServersShareAboutOneLoginForEachRenewal() {
-    List<FrontedDatabase> all = serversThatShare(20);
-    int before = name.logins();
-    for (int round = 0; round < 10; round++) {
-      pass(RENEWAL);
-      all.forEach(each -> assertThat(each.lease(CLUSTER).join().generation()).isNotZero());
-    }
-    assertThat(name.logins() - before).isBetween(9, 11);
-  }
-
-  @Test
-  void noLeaseThatRestsOnAnothersLoginOutlastsThatLoginByATerm() throws Exception {
-    List<FrontedDatabase> all = serversThatShare(3);
-    promoteAndRevoke();
-    name.moveTo(standby.port());
-    for (FrontedDatabase each : all.subList(0, 2)) {
-      assertThat(each.lease(CLUSTER).join().age()).isEqualTo(RENEWAL);
-    }
-    for (FrontedDatabase each : all) {
-      assertThatThrownBy(each.lease(CLUSTER)::join).isInstanceOf(CompletionException.class);
-    }
-  }
-
-  @Test
-  void theWordOfAnotherRoleDoesNotCount() throws Exception {
-    warmUp(name.port());
-    promoteAndRevoke();
-    name.moveTo(standby.port());
-    login("writer")
-        .run(
-            """
-            select set_config('application_name', replace(application_name, '-', '+'), false)
-            from pg_stat_activity where application_name like '% ok' and datname = current_database()
-            """);
+  void theCommandMovesAClusterThatCannotReachTheSuccessor() throws Exception {
+    warmUp(server.port());
+    standby.promote();
+    assertThatThrownBy(() ->
+            keep(new FrontAdmin(urlAt("owner", server.port(), standby.port())))
+                .release(register, SystemClock.INSTANCE))
+        .hasMessageContaining(TWO_PRIMARIES);
+    keep(new FrontAdmin(urlAt("owner", standby.port()))).release(register, SystemClock.INSTANCE);
+    at(standby).run(REVOKE);
     assertThatThrownBy(this::standing).hasMessageContaining("another primary");
+
+    admin.release(register, SystemClock.INSTANCE);
+    assertFollows("read");
+  }
+
+  @Test
+  void aSuccessorThatWasReleasedWhileTheClusterWasDownIsFollowed() throws Exception {
+    standby.promote();
+    keep(new FrontAdmin(urlAt("owner", standby.port()))).releaseWithoutCluster();
+    at(standby).run(REVOKE);
+    cache = serverAt(standby.port());
+    visit(cache, standby.port());
+    assertFollows("none");
+  }
+
+  @Test
+  void aClusterThatHasLostItsRecordReadsNothingUntilItIsTold() throws Exception {
+    register = new MemoryRegister(CLUSTER);
+    cache = serverAt(server.port());
+    visit(cache, server.port());
+    assertThatThrownBy(this::standing).hasMessageContaining("lost its record");
+    admin.release(register, SystemClock.INSTANCE);
+    assertFollows("read");
+  }
+
+  @Test
+  void aNewClusterTakesOverOnlyOnceNoRelaySitsThere() throws Exception {
+    warmUp(server.port());
+    register = new MemoryRegister(new ClusterId(2, 78));
+    FrontedDatabase second = serverAt(server.port());
+    visit(second, server.port());
+    assertThatThrownBy(second.fill(Key.of("sql/acl/1"))::join)
+        .hasMessageContaining("another cluster");
+
+    relay.close();
+    await("not exists (select from pg_locks where classid = 1380339201)");
+    visit(second, server.port());
+    assertThat(second.fill(Key.of("sql/acl/1")).join().value().toUtf8()).contains("alice");
+    visit(cache, server.port());
+    assertThatThrownBy(this::standing).hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void twoNamesOfOnePrimaryAreOnePrimary() throws Exception {
+    warmUp(server.port(), name.port());
   }
 }

@@ -163,7 +163,13 @@ abstract class Stage implements FrontedStore.Owners {
   }
 
   static FrontedDatabase serverOf(String url) {
-    return new FrontedDatabase(url, false, SystemClock.INSTANCE);
+    return ofANewCluster(new FrontedDatabase(url, false, SystemClock.INSTANCE));
+  }
+
+  /** It records the database that it first reads, and visits no host. */
+  static FrontedDatabase ofANewCluster(FrontedDatabase server) {
+    server.succession().use(new MemoryRegister(CLUSTER));
+    return server;
   }
 
   final <T extends AutoCloseable> T keep(T closeable) {

@@ -2,6 +2,7 @@ package dev.rangefence.store;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.link.ClusterId;
 import java.time.Duration;
 import java.util.List;
@@ -31,13 +32,8 @@ public interface FrontedStore extends AutoCloseable {
    * @param generation {@link #NO_GENERATION}, or a number of at least 2^62 that never comes back
    * @param kept the names of the tables whose values may be kept in it
    * @param problems for each other name, why not. A kept one is among them while its misses fail.
-   * @param age how much of its term had passed when it was asked for, at most (F14)
    */
-  record Standing(long generation, Set<String> kept, Map<String, String> problems, Duration age) {
-    public Standing(long generation, Set<String> kept, Map<String, String> problems) {
-      this(generation, kept, problems, Duration.ZERO);
-    }
-  }
+  record Standing(long generation, Set<String> kept, Map<String, String> problems) {}
 
   /**
    * @param generation the one in which the value may be kept if no drop came since the call, or
@@ -65,11 +61,31 @@ public interface FrontedStore extends AutoCloseable {
     CompletableFuture<Optional<String>> trouble();
   }
 
+  /** The stored key in which a cluster records the database that it reads (F15). For any thread. */
+  interface Register {
+    /** Null until this process knows its cluster, and that it fronts tables. */
+    @Nullable ClusterId cluster();
+
+    /** How many cache servers share the work of looking for a successor. */
+    default int servers() {
+      return 1;
+    }
+
+    /** Reads a state that was current at some moment after this call. */
+    CompletableFuture<Stored> read();
+
+    /** Tries once to write the key if it has this version. Only a later read tells the outcome. */
+    CompletableFuture<?> replace(Version version, Bytes value);
+  }
+
   CompletableFuture<Standing> lease(ClusterId cluster);
 
-  /** Whether the last lease is void, since another server says that it is the primary (F14). */
-  default boolean isSuperseded() {
-    return false;
+  /** No lease and no read succeeds before this call. A later one replaces {@code register}. */
+  default void recordIn(Register register) {}
+
+  /** What would keep a fail-over from being followed, or from being safe. */
+  default Optional<String> warning() {
+    return Optional.empty();
   }
 
   /** Reads a value that was current at some moment after this call. */

@@ -21,6 +21,9 @@ public final class Fronted {
   /** An ordinary stored key. It exists before any fronted row is served (F11). */
   public static final Key RESERVATION = Key.of("rangefence-fronts-sql-5f0c1b7e");
 
+  /** An ordinary stored key, which names the one database that the cluster reads (F15). */
+  public static final Key PRIMARY = Key.of("rangefence-fronted-primary-5f0c1b7e");
+
   /**
    * What a key with no rows holds in servers, in copies and on the wire. As a value it has a
    * version to confirm, to lease and to tell from a later absence. No caller is shown it.
@@ -41,6 +44,11 @@ public final class Fronted {
   private static final long FLEETING = 0b11101;
 
   private Fronted() {}
+
+  /** Whether the key is one of the two in which a cluster keeps the state of its fronting. */
+  public static boolean isOwnKey(Key key) {
+    return key.equals(RESERVATION) || key.equals(PRIMARY);
+  }
 
   public static boolean hasPrefix(Key key) {
     return hasPrefix(Raw.array(key), 0, key.length());

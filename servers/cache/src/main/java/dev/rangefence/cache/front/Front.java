@@ -10,6 +10,7 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.store.FrontedStore;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -30,6 +31,8 @@ public final class Front {
 
   private final Shards shards;
   private final Drops drops;
+  private final FrontedStore store;
+  private final PrimaryKey primaryKey;
   private final GenerationLease lease;
   private final Counter dropped;
   private final Timer metering;
@@ -43,6 +46,9 @@ public final class Front {
       MeterRegistry meters) {
     this.shards = shards;
     this.drops = new Drops(shared, network, loop, commitWaits(meters));
+    this.store = shared.fronting().store();
+    this.primaryKey = new PrimaryKey(shared, shards, network, loop);
+    store.recordIn(primaryKey);
     this.lease = new GenerationLease(shared, drops::cluster, loop);
     this.dropped =
         Counter.builder("rangefence.front.drops")
@@ -60,7 +66,7 @@ public final class Front {
               lease.tables().keySet().forEach(name -> meterReads(name, shared, meters));
             });
     server.answer(DropMessage.PROTOCOL, loop, (_, request) -> drop(((Drop) request).keys()));
-    shared.fronting().store().relayTo(drops);
+    store.relayTo(drops);
   }
 
   private static void meterReads(String name, Shared shared, MeterRegistry meters) {
@@ -114,6 +120,7 @@ public final class Front {
         .tables()
         .forEach((name, why) ->
             why.ifPresent(it -> all.add(name + " is not served from memory: " + it)));
+    store.warning().ifPresent(all::add);
     return lease.silence().or(() -> Optional.of(all.toString()).filter(text -> !text.isEmpty()));
   }
 
@@ -121,5 +128,6 @@ public final class Front {
     metering.cancel();
     lease.close();
     drops.close();
+    primaryKey.close();
   }
 }

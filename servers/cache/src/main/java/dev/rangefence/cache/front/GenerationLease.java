@@ -61,9 +61,6 @@ final class GenerationLease {
   }
 
   private void tick() {
-    if (shared.fronting().store().isSuperseded()) {
-      current = () -> 0;
-    }
     if (current.nanosLeft() < LEAST_NANOS) {
       end();
     }
@@ -78,8 +75,8 @@ final class GenerationLease {
           (answer, error) -> {
             asking = false;
             failure = error == null ? null : Decline.after(error).cause();
-            if (answer != null && !shared.fronting().store().isSuperseded()) {
-              take(answer, () -> term.nanosLeft() - answer.age().toNanos());
+            if (answer != null) {
+              take(answer, term);
             }
           });
     }

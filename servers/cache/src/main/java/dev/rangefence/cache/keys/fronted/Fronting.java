@@ -126,7 +126,7 @@ public final class Fronting {
     }
     boolean deletesReservation =
         write.transaction().changes().stream()
-            .anyMatch(change -> change.value() == null && change.key().equals(Fronted.RESERVATION));
+            .anyMatch(change -> change.value() == null && Fronted.isOwnKey(change.key()));
     return deletesReservation ? RESERVATION_STAYS : null;
   }
 

@@ -1,0 +1,39 @@
+-- No fronted table changes in a run of the database that has not been released (F14). Cache servers may still be
+-- reading the database that this one was copied from. The event triggers have a copy of this file.
+
+create function this_run() returns bigint language plpgsql stable as $$
+begin
+  return {run};
+end $$;
+
+-- A database whose schema is being dropped or restored has no fence.
+create function is_released() returns boolean language plpgsql as $$
+declare
+  released constant regclass := to_regclass('rangefence_front.released');
+begin
+  return released is null or pg_sequence_last_value(released) is not distinct from this_run();
+end $$;
+
+-- Waits for a cluster, and fails if none comes. The 15 s count once for all writers, from when the first came.
+create function await_release() returns void language plpgsql as $$
+declare
+  now bigint := extract(epoch from clock_timestamp());
+  since bigint;
+begin
+  if is_released() or current_setting('rangefence_front.unfenced', true) = 'on' then return; end if;
+  since := pg_sequence_last_value('rangefence_front.wanted') # this_run();
+  if (since between 1 and now) is not true then
+    since := now;
+    if not current_setting('transaction_read_only')::boolean then
+      perform setval('rangefence_front.wanted', since # this_run());
+    end if;
+  end if;
+  for nap in 1 .. 20 * (since + 15 - now) loop
+    perform pg_sleep(0.05);
+    if is_released() then return; end if;
+  end loop;
+  raise object_not_in_prerequisite_state using
+    message = 'this database was restarted, promoted, copied or replaced, and its fronted tables take no writes '
+      'until their cache cluster has moved to it: if it should be the primary, run "rangefence front release"',
+    hint = 'Add --without-cluster for a copy that no cluster serves, or if the cluster is down.';
+end $$;
