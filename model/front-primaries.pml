@@ -1,114 +1,116 @@
 /*
- * No fronted read comes from a former primary once its successor has committed (F14).
+ * No fronted read comes from a former primary once its successor has committed (F14 to F16).
  *
- * Both servers keep their sessions with the former primary, which may answer at any time, as one does that
- * thaws. A canvass that begins after the promotion fails. Each time is kept as its age in ticks, and a
- * term is shorter than the closing that holds back the successor's first commit (F8).
+ * Database 0 is the primary, and database 1 is promoted at any moment. The former one may answer at any time, as
+ * one does that thaws or reboots. Any visit may fail, and a server may restart and forget all. Each time is kept
+ * as its age in ticks.
  *
- * With DISTANT, the successor answers every login too late. A glance over the kept session takes a tick.
+ * ALL_HOSTS is the design that was not built: nothing is recorded or fenced, and a term begins only when every
+ * host has answered. It holds while both hosts are named and the successor's first commit waits for a closing.
+ * It fails with BUG_COMMIT_DOES_NOT_WAIT, as a paused table's does not, and with BUG_NAME_MOVES_LATE.
  */
 #define TERM 2
 #define OLD (TERM + 1)
 #define older(age) age = (age < OLD -> age + 1 : OLD)
 
-#if defined(DISTANT) && !defined(BUG_NO_GLANCE)
-#define glimpsed (sincePromotion > 1)
-#else
-#define glimpsed false
-#endif
-
-bool promoted, committed;
+bool promoted, released, committed;
+bit recorded;         /* The stored key. */
 byte sincePromotion;
 
-byte proofAge[2] = OLD, leaseAge[2] = OLD, lookAge[2] = OLD, canvassAge[2] = OLD;
-bool passed[2];  /* The session's name says that its latest canvass has passed. */
-bool unseen[2];  /* The other's latest canvass began after this server's last look. */
+bit named[2];         /* What a server's latest reading showed. */
+byte termAge[2] = OLD, readingAge[2] = OLD;
+bool settling[2];     /* It has seen the successor recorded, this long ago. */
+byte settled[2];
 
 active proctype time() {
   byte s;
 end:
   do
   :: d_step {
-       for (s : 0 .. 1) { older(proofAge[s]); older(leaseAge[s]); older(lookAge[s]); older(canvassAge[s]) };
+       for (s : 0 .. 1) {
+         older(termAge[s]); older(readingAge[s]);
+         if :: settling[s] -> older(settled[s]) :: else fi
+       };
        s = 0;
        if :: promoted -> older(sincePromotion) :: else fi
      }
   :: promoted = true
+#if defined(BUG_COMMIT_DOES_NOT_WAIT)
+  :: atomic { promoted -> committed = true }
+#elif defined(ALL_HOSTS) || defined(BUG_CLOSING_IS_THE_ONLY_FENCE)
   :: atomic { sincePromotion > TERM -> committed = true }
+#else
+  :: atomic { released -> committed = true }
+#endif
   od
 }
 
-proctype renewer(bit me) {
-  bool shared, sole;
+proctype server(bit me) {
+  bit value;
 end:
   do
-  :: atomic { /* It looks at the names of the other sessions. */
-#ifdef BUG_ANY_PASSED_CANVASS_COUNTS
-       shared = passed[1 - me];
+  :: readingAge[me] = 0;
+#if defined(BUG_NAME_MOVES_LATE)
+     value = 0;
+#elif defined(ALL_HOSTS)
+     value = promoted;
 #else
-       shared = passed[1 - me] && unseen[me];
+     value = recorded;
 #endif
-       if
-       :: shared ->
-#ifdef BUG_SHARED_TERM_STARTS_NOW
-          proofAge[me] = 0
-#else
-          proofAge[me] = lookAge[me]
+     atomic {
+#ifdef BUG_TERM_STARTS_AFTER_THE_READING
+       readingAge[me] = 0;
 #endif
-       :: shared = false
-       fi;
-       lookAge[me] = 0; unseen[me] = false
+       named[me] = value; termAge[me] = readingAge[me]; settling[me] = settling[me] || value;
+       value = 0; readingAge[me] = OLD
      }
-     if
-     :: shared -> shared = false
-     :: else ->
-#ifdef BUG_CANVASS_IS_SHOWN_ONLY_AFTERWARDS
-        canvassAge[me] = 0;
+#ifndef ALL_HOSTS
+  :: atomic { promoted ->
+#ifdef BUG_SETTLING_STARTS_BEFORE_THE_RECORD
+       settling[me] = true
+     }
+     atomic {
+#endif
+       recorded = 1
+     }
+#ifdef BUG_RELEASE_DOES_NOT_WAIT
+  :: atomic { settling[me] -> released = true }
 #else
-        atomic { passed[me] = false; unseen[1 - me] = true; canvassAge[me] = 0 }
+  :: atomic { settled[me] > TERM -> released = true }
 #endif
-#ifdef BUG_OPEN_SESSION_IS_ASKED
-        sole = true;
-#elif defined(DISTANT)
-        sole = !glimpsed;
+#ifdef BUG_FORMER_PRIMARY_IS_AN_HEIR
+  :: atomic { committed -> recorded = 0 }
+#endif
+#endif
+  :: atomic { /* A restart. */
+       named[me] = 0; settling[me] = false; settled[me] = 0;
+#ifdef BUG_NEW_SERVER_TAKES_WHAT_ANSWERS
+       termAge[me] = 0
 #else
-        sole = !promoted;
+       termAge[me] = OLD
 #endif
-        atomic {
-#ifdef BUG_CANVASS_IS_SHOWN_ONLY_AFTERWARDS
-          unseen[1 - me] = true;
-#endif
-#ifdef BUG_TERM_STARTS_AFTER_THE_CANVASS
-          canvassAge[me] = 0;
-#endif
-          proofAge[me] = (sole -> canvassAge[me] : OLD); passed[me] = sole;
-          sole = false; canvassAge[me] = OLD
-        }
-     fi;
-     leaseAge[me] = proofAge[me]
+     }
   od
 }
+
+#define mayUseTheFormer (named[0] == 0 && termAge[0] <= TERM)
 
 /* It reads at server 0. A miss may have been asked of a frozen primary, so it is judged when it returns. */
 active proctype reader() {
   bool stale;
 end:
   do
-#ifdef BUG_LEASE_OUTLIVES_A_GLANCE
-  :: atomic { leaseAge[0] <= TERM -> assert(!committed) }
-#else
-  :: atomic { leaseAge[0] <= TERM && !glimpsed -> assert(!committed) }
-#endif
+  :: atomic { mayUseTheFormer -> assert(!committed) }
   :: stale = committed;
      atomic {
-#ifdef BUG_MISS_NEEDS_NO_PROOF
+#ifdef BUG_MISS_NEEDS_NO_READING
        assert(!stale);
 #else
-       assert(proofAge[0] > TERM || glimpsed || !stale);
+       assert(!mayUseTheFormer || !stale);
 #endif
        stale = false
      }
   od
 }
 
-init { atomic { run renewer(0); run renewer(1) } }
+init { atomic { run server(0); run server(1) } }

@@ -1,6 +1,7 @@
 package dev.rangefence.cli.admin;
 
 import dev.rangefence.cli.common.Target;
+import dev.rangefence.cluster.ClientRegister;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.front.FrontAdmin;
 import dev.rangefence.front.Schemas;
@@ -10,8 +11,10 @@ import dev.rangefence.launcher.Output;
 import dev.rangefence.launcher.StoreAddress;
 import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.postgres.UnfitDatabaseException;
+import dev.rangefence.store.FrontedStore.Register;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -31,6 +34,8 @@ public final class FrontCommand {
 
   /** The states of a connection that ended in a statement, which may have been the commit. */
   private static final Set<String> LOST = Set.of("08006", "57P01", "57P02");
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** The database that a subcommand is about. */
   static final class Database {
@@ -107,8 +112,28 @@ public final class FrontCommand {
               paramLabel = "COLUMN",
               description = "The columns of the value. Like a SELECT, it never gains another.")
           List<String> columns) {
-    Reservation.around(target, () -> database.change(admin -> admin.add(name, table, by, columns)));
+    serve(target, database, admin -> admin.add(name, table, by, columns));
     System.out.println("fronted as " + Fronted.PREFIX + name + "/" + String.join("/", by));
+  }
+
+  /** Makes the change, reserves the keys, and has the cluster and the database meet. */
+  private static void serve(Target target, Database database, Consumer<FrontAdmin> change) {
+    Reservation.around(target, () -> database.change(change));
+    Register key = registerOf(target);
+    try {
+      database.change(admin -> admin.introduce(key, SystemClock.INSTANCE));
+    } catch (CommandFailure e) {
+      throw new CommandFailure(Exit.UNKNOWN, Reservation.HALF_DONE + e.getMessage(), e);
+    }
+  }
+
+  private static Register registerOf(Target target) {
+    return ClientRegister.of(target.client(TIMEOUT), target.access())
+        .orElseThrow(() ->
+            new CommandFailure(
+                Exit.REFUSED,
+                "this cluster fronts no table: run 'rangefence front resume' first, or add"
+                    + " --without-cluster if none serves the database"));
   }
 
   @Command(description = "Change a name's value, key or table, while it is in use.")
@@ -172,7 +197,7 @@ public final class FrontCommand {
       @Mixin(name = Target.MIXIN) Target target,
       @Mixin Database database,
       @Parameters(paramLabel = "NAME", description = "The name in its keys.") String name) {
-    Reservation.around(target, () -> database.change(admin -> admin.resume(name)));
+    serve(target, database, admin -> admin.resume(name));
     System.out.println("resumed");
   }
 
@@ -192,7 +217,7 @@ public final class FrontCommand {
     if (withoutCluster) {
       database.change(FrontAdmin::releaseWithoutCluster);
     } else {
-      PrimaryKeyOfClient key = PrimaryKeyOfClient.of(target);
+      Register key = registerOf(target);
       database.change(admin -> admin.release(key, SystemClock.INSTANCE));
     }
     System.out.println("released");

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a cluster's keys under {@code sql/} to fronted tables, unless it stores one (F10). */
 final class Reservation {
+  static final String HALF_DONE =
+      "the database fronts the table, but the cluster may not, so run 'rangefence front resume': ";
+
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
 
   private Reservation() {}
@@ -46,9 +49,7 @@ final class Reservation {
     } catch (CompletionException | ReadException | CommandFailure e) {
       throw new CommandFailure(
           Exit.UNKNOWN,
-          "the database fronts the table, but the cluster may not, so run 'rangefence front"
-              + " resume': "
-              + Causes.unwrap(e).getMessage(),
+          HALF_DONE + Causes.unwrap(e).getMessage(),
           e);
     }
     if (late != null) {

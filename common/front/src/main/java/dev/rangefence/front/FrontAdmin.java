@@ -182,6 +182,33 @@ public final class FrontAdmin implements AutoCloseable {
     }
   }
 
+  /**
+   * Follows {@link #add} and {@link #resume}. A new cluster takes over the database of one that has
+   * gone. A database that was set up beside the one that the cluster reads waits for its release.
+   */
+  public void introduce(Register cluster, Clock clock) {
+    PrimaryRecord record = new PrimaryRecord(clock);
+    record.use(cluster);
+    boolean takesOver;
+    try (session) {
+      PrimaryRecord.Reading reading = record.read();
+      Recorded recorded = reading.recorded();
+      Sight sight = session.sight();
+      if (recorded != null && recorded.run() != sight.run() && sight.wasNeverHeld()) {
+        session.run(Session.writing("rangefence_front.retire()"));
+      }
+      takesOver =
+          recorded == null
+              && sight.isHeldByAnother(reading.cluster())
+              && isTrue("rangefence_front.relay_pid() is null");
+    } catch (SQLException e) {
+      throw new Refused(Session.describe(e), e);
+    }
+    if (takesOver) {
+      release(cluster, clock);
+    }
+  }
+
   /** Releases the address's one primary on the operator's word that no cluster reads another. */
   public void releaseWithoutCluster() {
     address.prefer(solePrimary());

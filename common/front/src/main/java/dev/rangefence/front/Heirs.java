@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Heirs(
     long cluster, @Nullable Recorded recorded, Map<String, Sight> sights, Set<String> unheard) {
-  static final String COMMAND = "'rangefence front release'";
+  private static final String COMMAND = "'rangefence front release'";
+  private static final String TAKEN =
+      "the database serves another cluster. To take it over, run " + COMMAND;
 
   /** Whether the cluster should now record the database at this host. */
   boolean shouldSucceed(String host) {
@@ -40,7 +42,7 @@ record Heirs(
       return false;
     } else if (recorded == null) {
       // If the record is lost, a database that this cluster has read may be a former primary.
-      return !sight.isHeldBy(cluster);
+      return !sight.isHeldBy(cluster) && !sight.isHeldByAnother(cluster);
     } else if (sight.isHeldByAnother(cluster)) {
       return sight.descendsFrom(recorded.run(), cluster);
     }
@@ -81,7 +83,7 @@ record Heirs(
     if (recorded == null) {
       return Optional.of(whyNoneIsRead());
     } else if (!hostsWhere(sight -> isRecorded(sight) && isTaken(sight)).isEmpty()) {
-      return Optional.of("the database serves another cluster. To take it back, run " + COMMAND);
+      return Optional.of(TAKEN);
     }
     List<String> rivals =
         hostsWhere(sight -> !isRecorded(sight) && (sight.takesWrites() || isHeir(sight)));
@@ -102,9 +104,9 @@ record Heirs(
   String whyNoneIsRead() {
     List<String> formers = hostsWhere(sight -> sight.isPrimary() && !isHeir(sight));
     if (formers.isEmpty() || recordedHost().isPresent() || !hostsWhere(this::isHeir).isEmpty()) {
-      return recorded == null && !hostsWhere(sight -> sight.isHeldByAnother(cluster)).isEmpty()
-          ? "the database serves another cluster"
-          : "the address now leads to another primary";
+      return "the address now leads to another primary";
+    } else if (hostsWhere(sight -> sight.isHeldByAnother(cluster)).containsAll(formers)) {
+      return TAKEN;
     }
     return (recorded == null
             ? "the cluster has lost its record of the primary. If that is %s, run %s"

@@ -1,7 +1,5 @@
 package dev.rangefence.front;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.rangefence.postgres.Primary;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -90,10 +88,13 @@ final class Session implements AutoCloseable {
     return row;
   }
 
-  /** What the database said of itself at the login. */
+  /** What the database said of itself when this connection first asked. Not in a transaction. */
   Sight sight() throws SQLException {
-    connection();
-    return requireNonNull(sight);
+    Connection open = connection();
+    if (sight == null) {
+      sight = Sight.of(open);
+    }
+    return sight;
   }
 
   String host() throws SQLException {
@@ -126,11 +127,11 @@ final class Session implements AutoCloseable {
       open = source.getConnection();
       connection = open;
       logins++;
+      sight = null;
       try {
         // Below the usual deadlock_timeout, so that this session gives way and no migration does.
         run("set lock_timeout = '500ms'; set statement_timeout = '8s'");
         run("set exit_on_error = off"); // Our functions catch errors of their own.
-        sight = Sight.of(open);
         if (checksSchemas) {
           Schemas.check(this);
         }

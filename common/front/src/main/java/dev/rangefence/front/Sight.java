@@ -69,6 +69,10 @@ record Sight(long run, @Nullable Long lineage, @Nullable Map<String, Long> marks
     return is("holder", cluster);
   }
 
+  boolean wasNeverHeld() {
+    return hasFence() && mark("holder") == null;
+  }
+
   boolean isHeldByAnother(long cluster) {
     return mark("holder") != null && !isHeldBy(cluster);
   }

@@ -8,9 +8,7 @@ import dev.rangefence.store.FrontedStore.Register;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -164,7 +162,7 @@ final class Succession {
     }
     Reading reading = record.read();
     Heirs heirs = heirs(reading);
-    if (heirs.shouldSucceed(host) && !hasAnothersRelay(database, sight, reading)) {
+    if (heirs.shouldSucceed(host)) {
       heirs = heirs(record.replace(reading, database, sight, host));
       if (heirs.isRecorded(sight)) {
         LOG.log(Level.INFO, "the cluster now reads its fronted tables from " + host);
@@ -179,18 +177,6 @@ final class Succession {
     address.prefer(host);
     return sight.hasFence()
         && (!sight.takesWrites() || !sight.isHeldBy(reading.cluster()) || sight.isNewlyMade());
-  }
-
-  /** A new cluster takes over the database of one that has gone, and not that of one that runs. */
-  private static boolean hasAnothersRelay(Connection database, Sight sight, Reading reading)
-      throws SQLException {
-    if (!sight.isHeldByAnother(reading.cluster())) {
-      return false;
-    }
-    try (Statement statement = database.createStatement();
-        ResultSet row = statement.executeQuery("select rangefence_front.relay_pid() is not null")) {
-      return row.next() && row.getBoolean(1);
-    }
   }
 
   private Heirs heirs(Reading reading) {

@@ -90,7 +90,7 @@ begin
 end $$;
 
 -- No lease runs from its return until this transaction ends.
-create function suspend() returns void language plpgsql set lock_timeout = 0 as $$
+create function suspend() returns void language plpgsql set search_path from current set lock_timeout = 0 as $$
 begin
   lock table rangefence_front.open_ddl in row exclusive mode;
   perform close_generation(spare_open => false);

@@ -2,6 +2,7 @@
 begin isolation level read committed, read only;
 set local search_path = pg_catalog, pg_temp;
 set local statement_timeout = 0;
+set local lock_timeout = '500ms';
 select {run} as run,
   case when not pg_is_in_recovery() then
     {origin} | ('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::bigint end as lineage,

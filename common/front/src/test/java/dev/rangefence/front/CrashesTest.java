@@ -54,17 +54,18 @@ final class CrashesTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing tells a database that an address now leads to it",
-      withExceptions = AssertionError.class)
-  void aClosedCopyThatTakesOverTheAddressStartsAClosing() throws Exception {
-    String copy = restoreCopyAndClose();
+  void aCopyTakesNoCommitWhileItsOriginalGivesLeases() throws Exception {
+    rewrite("await_release", "since + 15", "since + 0");
+    Session copy = keep(new Session(Primary.at(restoreCopy() + "owner", false), false));
     assertThat(standing().generation()).isNotZero();
-    assertThatACommitWaitsForAClosing(copy + "owner", copy + "rangefence");
+    assertThatThrownBy(() -> copy.run("insert into grants values (9)"))
+        .hasMessageContaining("rangefence front release");
+    assertThat(standing().generation()).isNotZero();
   }
 
   private String restoreCopyAndClose() throws SQLException {
     String copy = restoreCopy();
+    release(copy + "rangefence");
     try (Session session = new Session(Primary.at(copy + "owner", false), false)) {
       session.run("insert into grants values (9)");
     }
@@ -124,6 +125,7 @@ final class CrashesTest extends Stage {
               .formatted(primary.sql("select pg_current_wal_flush_lsn()")));
       standby.promote();
       server = standby;
+      release(url("rangefence"));
 
       login("writer").run(REVOKE);
       assertThat(keep(new FrontAdmin(url("owner"))).status().relay()).isNull();
@@ -161,6 +163,7 @@ final class CrashesTest extends Stage {
 
   private void assertThatACommitWaitsForAClosing(String ownerUrl, String superuserUrl)
       throws SQLException {
+    release(superuserUrl);
     superuser = keep(new Session(Primary.at(superuserUrl, false), false));
     holdClosings();
     CompletableFuture<Void> commit =

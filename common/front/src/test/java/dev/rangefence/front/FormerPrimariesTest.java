@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A standby is promoted, and the former primary may run on (F14 to F16). The servers' clock is
@@ -101,6 +102,12 @@ final class FormerPrimariesTest extends Stage {
     assertThatThrownBy(() -> at(database).run(change)).hasMessageContaining(FENCED);
   }
 
+  private static boolean isReleased(Session session) throws SQLException {
+    return session
+        .text("select 1 from rangefence_front.released where last_value = ?", session.sight().run())
+        .isPresent();
+  }
+
   /** The first try asks for the release, and the visit grants it. */
   private void promoteAndRevoke(FrontedDatabase visitor, int port) throws Exception {
     standby.promote();
@@ -148,6 +155,33 @@ final class FormerPrimariesTest extends Stage {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a table with no trigger runs none of our code, and is read from the database",
+      withExceptions = AssertionError.class)
+  void aTableThatWasMadeAnewIsFencedToo() throws Exception {
+    owner.run("create table next (like grants); drop table grants; alter table next rename to grants");
+    standby.close();
+    standby = newStandby("anew");
+    standby.promote();
+    assertFenced(standby, REVOKE);
+  }
+
+  @Test
+  void aDatabaseThatIsSetUpBesideThePrimaryWaitsForItsRelease() throws Exception {
+    admin.introduce(register, SystemClock.INSTANCE);
+    assertThat(isReleased(owner)).isTrue();
+    startAfresh();
+    owner.run("create table grants(securable int, grantee text, privilege text)");
+    setUp();
+    rewrite("await_release", "since + 15", "since + 0");
+    addAcl();
+    admin.introduce(register, SystemClock.INSTANCE);
+    assertFenced(server, REVOKE);
+    visit(serverAt(server.port()), server.port());
+    owner.run(REVOKE);
+  }
+
+  @Test
   void otherTablesTakeWritesMeanwhile() throws Exception {
     standby.promote();
     Session session = at(standby);
@@ -159,9 +193,9 @@ final class FormerPrimariesTest extends Stage {
   void setupDoesNotReleaseASuccessorNorFenceAPrimary() throws Exception {
     standby.promote();
     at(standby).run(Schemas.guardFor("owner"));
-    assertThat(at(standby).text("select rangefence_front.is_released()")).contains("f");
+    assertThat(isReleased(at(standby))).isFalse();
     setUp();
-    assertThat(owner.text("select rangefence_front.is_released()")).contains("t");
+    assertThat(isReleased(owner)).isTrue();
   }
 
   @Test
@@ -194,8 +228,8 @@ final class FormerPrimariesTest extends Stage {
             });
     assertThat(time.minus(leased)).isGreaterThan(FrontedStore.TERM);
     at(standby).run(REVOKE);
-    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("another primary");
-    assertThatThrownBy(this::standing).hasMessageContaining("another primary");
+    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining(GONE_ON);
+    assertThatThrownBy(this::standing).hasMessageContaining(GONE_ON);
   }
 
   @Test
@@ -243,8 +277,8 @@ final class FormerPrimariesTest extends Stage {
     var miss = cache.fill(Key.of("sql/acl/1"));
     var snapshot = cache.readTogether(List.of(Key.of("sql/acl/1")));
     name.thaw();
-    assertThatThrownBy(miss::join).hasMessageContaining("another primary");
-    assertThatThrownBy(snapshot::join).hasMessageContaining("another primary");
+    assertThatThrownBy(miss::join).hasMessageContaining(GONE_ON);
+    assertThatThrownBy(snapshot::join).hasMessageContaining(GONE_ON);
   }
 
   @Test
@@ -254,7 +288,7 @@ final class FormerPrimariesTest extends Stage {
     promoteAndRevoke(serverAt(standby.port()), standby.port());
     suspended = time.minus(before);
     time = before;
-    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining("another primary");
+    assertThatThrownBy(() -> read("acl/1")).hasMessageContaining(GONE_ON);
   }
 
   @Test
@@ -392,7 +426,7 @@ final class FormerPrimariesTest extends Stage {
         .hasMessageContaining(TWO_PRIMARIES);
     keep(new FrontAdmin(urlAt("owner", standby.port()))).release(register, SystemClock.INSTANCE);
     at(standby).run(REVOKE);
-    assertThatThrownBy(this::standing).hasMessageContaining("another primary");
+    assertThatThrownBy(this::standing).hasMessageContaining(GONE_ON);
 
     admin.release(register, SystemClock.INSTANCE);
     assertFollows("read");
@@ -419,10 +453,11 @@ final class FormerPrimariesTest extends Stage {
   }
 
   @Test
-  void aNewClusterTakesOverOnlyOnceNoRelaySitsThere() throws Exception {
+  void aNewClusterTakesOverOnlyByCommandAndOnceNoRelaySitsThere() throws Exception {
     warmUp(server.port());
     register = new MemoryRegister(new ClusterId(2, 78));
     FrontedDatabase second = serverAt(server.port());
+    admin.introduce(register, SystemClock.INSTANCE);
     visit(second, server.port());
     assertThatThrownBy(second.fill(Key.of("sql/acl/1"))::join)
         .hasMessageContaining("another cluster");
@@ -430,6 +465,8 @@ final class FormerPrimariesTest extends Stage {
     relay.close();
     await("not exists (select from pg_locks where classid = 1380339201)");
     visit(second, server.port());
+    assertThat(register.read().join().value()).isNull();
+    admin.introduce(register, SystemClock.INSTANCE);
     assertThat(second.fill(Key.of("sql/acl/1")).join().value().toUtf8()).contains("alice");
     visit(cache, server.port());
     assertThatThrownBy(this::standing).hasMessageContaining("another cluster");

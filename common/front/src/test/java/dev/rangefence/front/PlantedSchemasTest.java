@@ -27,6 +27,7 @@ final class PlantedSchemasTest extends Stage {
     planter = login("writer");
     planter.run(planted);
     server.runClient("psql", "-f", file, databaseName);
+    release(url("rangefence"));
   }
 
   private void assertThatNothingRanAsASuperuser() throws SQLException {

@@ -151,6 +151,7 @@ final class RestoresTest extends Stage {
     startAfresh();
     superuser.run("create role " + role + " login superuser");
     server.runClient("psql", "-U", role, "-v", "ON_ERROR_STOP=1", "-f", file, databaseName);
+    release(url("rangefence"));
     superuser.run("alter role " + role + " nosuperuser");
     return login(role);
   }

@@ -251,6 +251,17 @@ abstract class Stage implements FrontedStore.Owners {
 
   final void load(String file) {
     server.runClient("psql", "-v", "ON_ERROR_STOP=1", "-f", file, databaseName);
+    release(url("rangefence"));
+  }
+
+  /** Releases a restored or restarted database, and leaves its closing to its writers. */
+  static void release(String superuserUrl) {
+    try (Session session = new Session(Primary.at(superuserUrl, false), false)) {
+      session.run(
+          "select setval(to_regclass('rangefence_front.released'), ?)", session.sight().run());
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Replaces the database with an empty one of the same name. */

@@ -1,6 +1,14 @@
 package dev.rangefence.verify.front;
 
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.cluster.ClientRegister;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.cluster.ApplicationDatabase;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.cluster.ClientRegister;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.cluster.ApplicationDatabase.FormerPrimary;
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.LocalCluster;
@@ -247,5 +255,9 @@ final class Episodes {
     cluster.nodes().forEach(LocalNode::wipe);
     cluster.foundAsHeir();
     cluster.admin().reserveFronted().join();
+    try (RangefenceClient newcomer = cluster.newClient()) {
+      ClusterId id = ClusterId.parse(cluster.access().clusterId().orElseThrow());
+      admin.introduce(new ClientRegister(newcomer, id), SystemClock.INSTANCE); // As 'front resume'.
+    }
   }
 }
