@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
@@ -140,6 +141,7 @@ class EarlierReleasesIT {
             .<ObjectNode>readValues(Files.readAllBytes(folder.resolve(export)))
             .readAll()
             .stream()
+            .filter(row -> !row.path("key").asText().equals(Fronted.PRIMARY.toUtf8()))
             .map(row -> row.retain(fields))
             .collect(toSet());
   }

@@ -86,6 +86,37 @@ class FrontIT {
   }
 
   @Test
+  void aClusterReleasesARestartedDatabaseAndSoDoesTheCommand() throws Exception {
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    ClusterSpec spec =
+        ClusterSpec.defaults().withTls().withCount(Role.GATEWAY, 0).withCount(Role.CACHE, 2);
+    try (ApplicationDatabase database = new ApplicationDatabase();
+        LocalCluster cluster =
+            LocalCluster.temporary(
+                spec.withSetting(Role.CACHE, "front", database.url() + "&sslmode=disable"))) {
+      Cli cli = Cli.on(cluster).with("RANGEFENCE_FRONT", database.url());
+      database.psql("create table t as select 7 id, 0 n");
+      cli.run("front", "release").fails(Exit.REFUSED, "this cluster fronts no table");
+      cli.ok("front", "add", "t", "--table", "t", "--by", "id", "--columns", "n");
+      database.awaitMemoryOf(cluster);
+      database.crash();
+      database.psql("update t set n = 1");
+      Eventually.passes(() -> assertThat(cli.ok("get", "sql/t/7").out()).contains("1"));
+      cli.run("delete", Fronted.PRIMARY).fails(Exit.REFUSED, "cannot be deleted");
+
+      cli.ok("put", Fronted.PRIMARY, "as if it were lost");
+      Eventually.passes(() -> cli.run("get", "sql/t/7").fails(Exit.REFUSED, "front release"));
+      cli.ok("front", "release");
+      Eventually.passes(() -> assertThat(cli.ok("get", "sql/t/7").out()).contains("1"));
+
+      cluster.killAll();
+      database.crash();
+      cli.ok("front", "release", "--without-cluster");
+      database.psql("update t set n = 2");
+    }
+  }
+
+  @Test
   void anAddThatSaysItWasRefusedHasChangedNothing() throws Exception {
     Installed.require(LocalPostgres.available(), "PostgreSQL");
     ClusterSpec spec =

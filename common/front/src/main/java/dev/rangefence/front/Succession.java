@@ -5,6 +5,7 @@ import dev.rangefence.core.time.Clock;
 import dev.rangefence.front.PrimaryRecord.Reading;
 import dev.rangefence.postgres.Primary;
 import dev.rangefence.store.FrontedStore.Register;
+import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.sql.Connection;
@@ -17,7 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import org.postgresql.util.PSQLException;
+import javax.net.ssl.SSLException;
 
 /**
  * Keeps one server's sessions with the database that its cluster has recorded, and has a successor
@@ -36,7 +37,7 @@ final class Succession {
   private final PrimaryRecord record;
   private final Map<String, Sight> sights = new ConcurrentHashMap<>();
   private final Set<String> unheard = ConcurrentHashMap.newKeySet();
-  private final Map<String, String> failures = new ConcurrentHashMap<>();
+  private final Map<String, String> refusals = new ConcurrentHashMap<>();
 
   Succession(Primary address, Clock clock) {
     this.address = address;
@@ -132,12 +133,14 @@ final class Succession {
     try {
       database = address.open(host);
       sights.put(host, Sight.of(database));
-      failures.remove(host);
+      refusals.remove(host);
       return database;
     } catch (SQLException e) {
-      failures.put(host, Session.describe(e));
-      if (!isRefusal(e)) {
+      if (isAway(e)) {
         sights.remove(host);
+        refusals.remove(host);
+      } else {
+        refusals.put(host, Session.describe(e));
       }
       if (database != null) {
         database.close();
@@ -148,11 +151,10 @@ final class Succession {
     }
   }
 
-  /** A server that has no room for a login still runs, and is what it was. */
-  private static boolean isRefusal(SQLException error) {
-    return error instanceof PSQLException it
-        && it.getServerErrorMessage() != null
-        && !NO_DATABASE.contains(String.valueOf(it.getSQLState()));
+  /** Any other server runs, and is what it was, although no login there succeeds. */
+  private static boolean isAway(SQLException error) {
+    return NO_DATABASE.contains(String.valueOf(error.getSQLState()))
+        || (error.getCause() instanceof IOException && !(error.getCause() instanceof SSLException));
   }
 
   /** Returns whether the database is the recorded one, and awaits its release. */
@@ -190,7 +192,7 @@ final class Succession {
       return Optional.of(Schemas.NO_FENCE);
     }
     return Optional.of(
-            new TreeMap<>(failures)
+            new TreeMap<>(refusals)
                 .entrySet().stream()
                     .map(each -> "no login at " + each.getKey() + ": " + each.getValue())
                     .collect(Collectors.joining("; ")))

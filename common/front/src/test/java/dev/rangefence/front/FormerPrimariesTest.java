@@ -365,8 +365,18 @@ final class FormerPrimariesTest extends Stage {
   }
 
   @Test
-  void aStandbyThatIsDownCostsNoLeaseAndIsReported() throws Exception {
+  void aStandbyThatIsDownCostsNoLease() throws Exception {
     standby.close();
+    warmUp(server.port(), standby.port());
+    assertThat(cache.warning()).isEmpty();
+  }
+
+  @Test
+  void aStandbyWhoseLoginFailsInTheDriverIsReported() throws Exception {
+    standby.close();
+    Files.writeString(
+        folder.resolve(databaseName + "/data/pg_hba.conf"), "host all all all scram-sha-256");
+    keep(start(databaseName, 1));
     warmUp(server.port(), standby.port());
     assertThat(cache.warning().orElseThrow()).contains("no login at 127.0.0.1:" + standby.port());
   }

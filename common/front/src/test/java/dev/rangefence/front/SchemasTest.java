@@ -34,6 +34,11 @@ final class SchemasTest extends Stage {
   }
 
   @Test
+  void theSetupFitsIntoOneArgumentOfACommandOnLinux() {
+    assertThat(Schemas.guardFor("owner").length()).isLessThan(128 << 10);
+  }
+
+  @Test
   void theOwnerCanChangeNoCodeOfTheGuardWhateverTheDefaultPrivileges() throws Exception {
     removeAndUninstall("acl");
     superuser.run("alter default privileges grant all on schemas to owner, public");
