@@ -477,6 +477,7 @@ final class FormerPrimariesTest extends Stage {
     visit(second, server.port());
     assertThat(register.read().join().value()).isNull();
     admin.introduce(register, SystemClock.INSTANCE);
+    visit(second, server.port());
     assertThat(second.fill(Key.of("sql/acl/1")).join().value().toUtf8()).contains("alice");
     visit(cache, server.port());
     assertThatThrownBy(this::standing).hasMessageContaining("another cluster");
