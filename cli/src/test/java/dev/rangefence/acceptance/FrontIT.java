@@ -94,7 +94,7 @@ class FrontIT {
         LocalCluster cluster =
             LocalCluster.temporary(
                 spec.withSetting(Role.CACHE, "front", database.url() + "&sslmode=disable"))) {
-      Cli cli = Cli.on(cluster).with("RANGEFENCE_FRONT", database.url());
+      Cli cli = Cli.on(cluster).with("RANGEFENCE_FRONT", database.primaryUrl());
       database.psql("create table t as select 7 id, 0 n");
       cli.run("front", "release").fails(Exit.REFUSED, "this cluster fronts no table");
       cli.ok("front", "add", "t", "--table", "t", "--by", "id", "--columns", "n");

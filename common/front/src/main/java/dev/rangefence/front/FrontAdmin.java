@@ -169,7 +169,10 @@ public final class FrontAdmin implements AutoCloseable {
   public void release(Register cluster, Clock clock) {
     PrimaryRecord record = new PrimaryRecord(clock);
     record.use(cluster);
-    String host = solePrimary();
+    release(record, solePrimary(false));
+  }
+
+  private void release(PrimaryRecord record, String host) {
     try (Connection database = address.open(host)) {
       Sight sight = fenced(Sight.of(database));
       record.replace(record.read(), database, sight, host);
@@ -190,6 +193,7 @@ public final class FrontAdmin implements AutoCloseable {
     PrimaryRecord record = new PrimaryRecord(clock);
     record.use(cluster);
     boolean takesOver;
+    boolean isInUse;
     try (session) {
       PrimaryRecord.Reading reading = record.read();
       Recorded recorded = reading.recorded();
@@ -197,6 +201,7 @@ public final class FrontAdmin implements AutoCloseable {
       if (recorded != null && recorded.run() != sight.run() && sight.wasNeverHeld()) {
         session.run(Session.writing("rangefence_front.retire()"));
       }
+      isInUse = sight.takesWrites();
       takesOver =
           recorded == null
               && sight.isHeldByAnother(reading.cluster())
@@ -205,13 +210,13 @@ public final class FrontAdmin implements AutoCloseable {
       throw new Refused(Session.describe(e), e);
     }
     if (takesOver) {
-      release(cluster, clock);
+      release(record, solePrimary(isInUse));
     }
   }
 
   /** Releases the address's one primary on the operator's word that no cluster reads another. */
   public void releaseWithoutCluster() {
-    address.prefer(solePrimary());
+    address.prefer(solePrimary(false));
     try (session) {
       fenced(session.sight());
       session.run(Session.writing("rangefence_front.release()"));
@@ -231,7 +236,7 @@ public final class FrontAdmin implements AutoCloseable {
   }
 
   /** A host that does not answer could be the one that is meant. */
-  private String solePrimary() {
+  private String solePrimary(boolean passesOverSilence) {
     List<String> primaries = new ArrayList<>();
     for (String host : address.hosts()) {
       try (Connection database = address.open(host)) {
@@ -239,6 +244,9 @@ public final class FrontAdmin implements AutoCloseable {
           primaries.add(host);
         }
       } catch (SQLException e) {
+        if (passesOverSilence) {
+          continue;
+        }
         throw new Refused(
             "nothing was changed, since %s does not answer: %s%s"
                 .formatted(host, Session.describe(e), address.hosts().size() > 1 ? ONE_HOST : ""),
