@@ -10,6 +10,7 @@ import dev.rangefence.node.ConfigFile;
 import dev.rangefence.node.PrivateFiles;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.UsersFile;
+import dev.rangefence.node.security.UsersFile.Listed;
 import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -101,9 +102,11 @@ public record Keyring(Path path) {
     }
     if (!Files.exists(own().users())) {
       User admin = User.of(EnumSet.allOf(Right.class), newSecret(ADMIN));
-      UsersFile.write(own().users(), Map.of(ADMIN, admin));
+      UsersFile.write(
+          own().users(), new Listed(serialAfter(0), 0, new TreeMap<>(Map.of(ADMIN, admin))));
     }
-    save(users());
+    stamp();
+    write(list());
     return this;
   }
 
@@ -124,9 +127,23 @@ public record Keyring(Path path) {
     }
   }
 
-  public SortedMap<String, User> users() throws IOException {
+  public Listed list() throws IOException {
     requireKeyring();
     return UsersFile.read(own().users());
+  }
+
+  public SortedMap<String, User> users() throws IOException {
+    return list().users();
+  }
+
+  /** Gives the list a new serial if it was edited by hand, or by a release that knew of none. */
+  public void stamp() throws IOException {
+    alone(() -> {
+      if (!UsersFile.isStamped(own().users())) {
+        save(users(), true);
+      }
+      return this;
+    });
   }
 
   /** Adds a user, or replaces one, with a new secret. Returns the folder that holds it. */
@@ -144,7 +161,7 @@ public record Keyring(Path path) {
     alone(() -> {
       SortedMap<String, User> users = users();
       users.computeIfPresent(name, (_, user) -> user.withNewestSecretOnly());
-      save(users);
+      save(users, true);
       return users;
     });
   }
@@ -152,8 +169,9 @@ public record Keyring(Path path) {
   private TlsFolder giveSecret(String name, Function<String, User> withSecret) throws IOException {
     return alone(() -> {
       SortedMap<String, User> users = users();
-      users.put(name, withSecret.apply(newSecret(name)));
-      save(users);
+      User now = withSecret.apply(newSecret(name));
+      User before = users.put(name, now);
+      save(users, before != null && !now.secretHashes().containsAll(before.secretHashes()));
       return ofUser(name);
     });
   }
@@ -177,17 +195,28 @@ public record Keyring(Path path) {
         return false;
       }
       Files.deleteIfExists(ofUser(name).loginFile());
-      save(users);
+      save(users, true);
       return true;
     });
   }
 
+  private void save(SortedMap<String, User> users, boolean withdraws) throws IOException {
+    Listed before = list();
+    long serial = serialAfter(before.serial());
+    write(new Listed(serial, withdraws ? serial : before.withdrawnAt(), users));
+  }
+
+  /** It follows the clock, so that a keyring which replaces a leaked one is not outdated. */
+  private static long serialAfter(long serial) {
+    return Math.max(serial + 1, System.currentTimeMillis());
+  }
+
   /** The keyring's own list goes last, so that a change that fails halfway can be repeated. */
-  private void save(SortedMap<String, User> users) throws IOException {
+  private void write(Listed list) throws IOException {
     for (Role role : ClusterSpec.ROLES) {
-      UsersFile.write(of(role).users(), users);
+      UsersFile.write(of(role).users(), list);
     }
-    UsersFile.write(own().users(), users);
+    UsersFile.write(own().users(), list);
   }
 
   private TlsFolder own() {

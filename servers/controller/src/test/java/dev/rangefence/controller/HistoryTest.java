@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.admin.AdminMessage.Loss;
+import dev.rangefence.controller.leader.Charter;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.history.CommitLevel;
 import dev.rangefence.store.history.Gate;
@@ -51,6 +52,36 @@ class HistoryTest {
   }
 
   @Test
+  void noCommitIsAcknowledgedWhileTheNameLeadsElsewhere() {
+    start(1);
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+
+    database.nameHasMoved = true;
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isFalse();
+
+    database.nameHasMoved = false;
+    cluster.runFor(seconds(1));
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server's level does not say which of its commits were never recorded",
+      withExceptions = AssertionError.class)
+  void aWriteThatEndedAsUnknownOnAFormerPrimaryNeedsNoAcceptedLoss() {
+    start(1);
+    database.nameHasMoved = true;
+    cluster.await(database.recordedCommitFrom(owner.name()));
+
+    database.rollBack(1);
+    database.failOver();
+    database.nameHasMoved = false;
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.await(cluster.admin.loss())).isEmpty();
+  }
+
+  @Test
   void aLossThatOnlyOneSlowServerKnowsOfIsFound() {
     start(1);
     assertThat(commit(owner)).isTrue();
@@ -65,6 +96,44 @@ class HistoryTest {
     assertThat(acceptLoss()).isEqualTo(1);
     cluster.settle(seconds(3));
     assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
+  void whatAnAcceptedLossTookOfTheCharterOutlivesTheControllersAllTheSame() {
+    start(1);
+    cluster.await(cluster.admin.setSharder(false));
+    assertThat(commit(owner)).isTrue();
+    database.rollBack(1);
+    cluster.erase(Charter.COPIES);
+    cluster.runFor(seconds(1));
+    assertThat(acceptLoss()).isPositive();
+
+    loseControllersAndServers(() -> {});
+    cluster.await(cluster.admin.recover());
+
+    assertThat(cluster.status().sharderOn()).isFalse();
+  }
+
+  @Test
+  void afterAnAcceptedLossNoCommitIsAcknowledgedBeforeTheCharterIsBack() {
+    start(1);
+    assertThat(commit(owner)).isTrue();
+    database.rollBack(1);
+    cluster.erase(Charter.COPIES);
+    cluster.runFor(seconds(1));
+    CompletableFuture<Void> storageAnswers = new CompletableFuture<>();
+    cluster.wires.get(cluster.leader()).keysAnswer = storageAnswers;
+    database.forgiveLoss();
+    cluster.admin.acceptLoss(cluster.await(cluster.admin.loss()).orElseThrow());
+    cluster.runFor(seconds(3));
+
+    CompletableFuture<Boolean> early = database.recordedCommitFrom(owner.name());
+    cluster.runFor(seconds(1));
+    assertThat(early.getNow(false)).isFalse();
+
+    storageAnswers.complete(null);
+    cluster.runFor(seconds(1));
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
   }
 
   @Test

@@ -31,6 +31,7 @@ import dev.rangefence.storage.group.GroupContext;
 import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.load.StorageLoad;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -140,16 +141,16 @@ final class SimCluster {
     echoChance = shape == null && random.nextBoolean() ? 0.2 : 0;
     Stream.of(controllers, storage, caches).flatMap(List::stream).forEach(this::start);
     if (founded) {
-      create(null);
+      create();
     }
   }
 
   /** Runs an operator's command that founds the cluster, however long the nodes take (I8). */
-  void create(@Nullable ClusterId origin) {
+  void create() {
     SimProcess founder = world.process("founder", Role.CLIENT);
     new AdminClient(founder, founder.loop(), controllerAddresses())
         .withTimeout(Duration.ofHours(1))
-        .create(false, origin);
+        .create(false);
   }
 
   private static ControllerSettings drawControllerSettings(RandomGenerator random) {
@@ -334,6 +335,7 @@ final class SimCluster {
             controllerSettings,
             new CompositeMeterRegistry());
     survey.follow(controller::witnessState);
+    survey.endLoadsWith(() -> StorageLoad.end(process, process.loop(), controllerAddresses()));
     runningControllers.put(process.name(), controller);
     runningPlacements.put(
         process.name(),

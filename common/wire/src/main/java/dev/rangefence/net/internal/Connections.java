@@ -57,6 +57,14 @@ final class Connections {
     return isPeer(caller) || (users.size() < limit - limit / 8 && users.add(channel));
   }
 
+  void closeThoseOfUsers() {
+    List<Channel> open;
+    synchronized (this) {
+      open = List.copyOf(users);
+    }
+    open.forEach(Channel::close);
+  }
+
   synchronized List<Channel> all() {
     return List.copyOf(all);
   }

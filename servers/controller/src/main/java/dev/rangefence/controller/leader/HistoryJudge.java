@@ -66,6 +66,7 @@ final class HistoryJudge {
   private final LeaderTerm term;
   private final ControllerState state;
   private final Leases leases;
+  private final CharterKeeper charter;
   private final RestorableStore store;
 
   /** The leases whose holders have answered the current ruling. */
@@ -93,7 +94,8 @@ final class HistoryJudge {
   private boolean recording;
   private boolean closed;
 
-  HistoryJudge(LeaderTerm term, ControllerState state, Leases leases, RestorableStore store) {
+  HistoryJudge(LeaderTerm term, ControllerState state, Leases leases, CharterKeeper charter, RestorableStore store) {
+    this.charter = charter;
     this.term = term;
     this.state = state;
     this.leases = leases;
@@ -188,21 +190,41 @@ final class HistoryJudge {
   private void recordLevel() {
     if (!recording && !state.database().level().covers(acknowledged)) {
       recording = true;
-      term.commit(new Command.RaiseLevel(acknowledged))
-          .thenRun(() -> {
-            recording = false;
-            unrecorded.keySet().forEach(this::tellRecorded);
-            unrecorded.values().removeIf(state.database().level()::covers);
-            recordLevel();
+      CommitLevel level = acknowledged;
+      mayRecord()
+          .thenAccept(allowed -> {
+            if (allowed && !closed) {
+              term.commit(new Command.RaiseLevel(level)).thenRun(this::onRecorded);
+            } else {
+              recording = false; // The next report or tick tries again.
+            }
           });
     }
   }
 
+  /** A record lets answers go, so none is made for a former primary (H11). In doubt none waits. */
+  private CompletableFuture<Boolean> mayRecord() {
+    long instance = state.database().id();
+    return isInDoubt() || instance == Instance.NONE.id()
+        ? CompletableFuture.completedFuture(true)
+        : store.isStillNamed(instance);
+  }
+
+  private void onRecorded() {
+    recording = false;
+    unrecorded.keySet().forEach(this::tellRecorded);
+    unrecorded.values().removeIf(state.database().level()::covers);
+    recordLevel();
+  }
+
   /** Under any other ruling nothing waits, and the next one has each server report again. */
   private void tellRecorded(ServerRecord server) {
-    if (ruled != null && !isInDoubt()) {
-      server.send(new Recorded(state.database().level()));
-    }
+    // Otherwise a recovery could take a cluster that has acknowledged deletes for a closed one.
+    charter.unlessLost(() -> {
+      if (ruled != null && !isInDoubt()) {
+        server.send(new Recorded(state.database().level()));
+      }
+    });
   }
 
   private void tick() {
