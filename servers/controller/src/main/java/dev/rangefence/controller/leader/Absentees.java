@@ -45,7 +45,12 @@ final class Absentees {
     this.leaderTerm = leaderTerm;
     this.leases = leases;
     long names = leases.all().stream().map(ServerRecord::name).distinct().count();
-    this.usual = (int) names + state.notes().departures();
+    long sinceMillis = leaderTerm.loop().clock().wallMillis() - MEMORY.toMillis();
+    long expired =
+        state.notes().expired().values().stream()
+            .filter(expiry -> expiry.wallMillis() > sinceMillis)
+            .count();
+    this.usual = (int) (names + expired) + state.notes().departures();
     this.lastLeaseWhenWhole = leases.newestId();
   }
 
