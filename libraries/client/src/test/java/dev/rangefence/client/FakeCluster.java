@@ -94,7 +94,8 @@ final class FakeCluster {
 
   /** From now on the map names only this new server. The others run on. */
   void replaceAllBy(String name) {
-    CacheServer only = new CacheServer(servers.get(servers.size() - 1).id() + 1, name, SimWorld.addressOf(name));
+    CacheServer only =
+        new CacheServer(servers.get(servers.size() - 1).id() + 1, name, SimWorld.addressOf(name));
     servers.clear();
     servers.add(only);
     start(name);

@@ -66,7 +66,8 @@ final class Absentees {
       fewestPresent = present;
       waitBeganNanos = null; // The wait counts from the last loss.
     }
-    if (present >= usual || (whole && (usualNanos == null || leaderTerm.passed(MEMORY, usualNanos)))) {
+    if (present >= usual
+        || (whole && (usualNanos == null || leaderTerm.passed(MEMORY, usualNanos)))) {
       usual = present;
     }
     if (present == usual || (!whole && usualNanos != null)) {

@@ -204,7 +204,9 @@ final class Spreader {
       boolean awaiting = leader.absentees.areAwaited(takers.size());
       double usualShare = leader.absentees.usualShare();
       double maxShare =
-          awaiting ? (1 + UNEVEN) * usualShare : Math.max(TOO_MUCH * usualShare, 1.0 / takers.size());
+          awaiting
+              ? (1 + UNEVEN) * usualShare
+              : Math.max(TOO_MUCH * usualShare, 1.0 / takers.size());
       // A range with no owner needs none of the steps of a move, only its grant.
       List<Handover> grants = new ArrayList<>();
       for (Range range : vacant) {
