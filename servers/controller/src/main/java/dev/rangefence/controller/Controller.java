@@ -291,7 +291,7 @@ public final class Controller {
     } else if (leading != null
         && absentVoters.haveReturned()
         && witnessState.halt() == Halt.VOTER_AWAY) {
-      leading.recover(null);
+      leading.recoverUnlessReplaced();
     }
   }
 
@@ -438,7 +438,7 @@ public final class Controller {
       return new NotYet(waitingFor, false);
     }
     return agrees
-        ? new AdminMessage.Done()
+        ? requireNonNull(leader).verdictOnFounding()
         : new Refused(
             "there is a cluster already, which is " + (word.closed() ? "open" : "closed"));
   }

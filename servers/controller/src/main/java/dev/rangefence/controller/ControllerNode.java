@@ -24,6 +24,7 @@ import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
+import dev.rangefence.store.load.StorageLoad;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -37,6 +38,13 @@ import org.jspecify.annotations.Nullable;
 /** A controller process: the {@link Controller}, and beside it the placement of storage. */
 public final class ControllerNode implements RunningNode {
   private static final Logger LOG = System.getLogger(ControllerNode.class.getName());
+
+  /**
+   * A sixteenth of storage's reserve. A storage node may share the disk, and the controllers must
+   * outlast it: nothing else can give a dead server's keys an owner, or put a new node to use.
+   */
+  static final RaftSettings RAFT =
+      RaftSettings.defaults().withReserveBytes(RaftSettings.defaults().reserveBytes() / 16);
 
   private final Consensus consensus;
   private final Loop loop;
@@ -79,6 +87,7 @@ public final class ControllerNode implements RunningNode {
                 loop)
             .join();
     nodes.follow(controller::witnessState);
+    nodes.endLoadsWith(() -> StorageLoad.end(host.network(), loop, voters()));
     nodes.exchangeWith(controller::exchangeLog, controller::ancestry);
     this.placement =
         placementSettings == null
@@ -99,12 +108,16 @@ public final class ControllerNode implements RunningNode {
     controller.checkReleasesWith(() -> outdatedNodes(host.network(), nodes));
   }
 
+  private List<Address> voters() {
+    return controller.voters().stream().map(Member::address).toList();
+  }
+
   private CompletableFuture<List<String>> outdatedNodes(Network network, StorageNodeSurvey survey) {
     if (controller.witnessState().cluster() == null) {
       return ReleaseCheck.outdated(
           network, loop, ReleaseCheck.foundersOf(controller.voters(), survey.newcomers()));
     }
-    List<Address> voters = controller.voters().stream().map(Member::address).toList();
+    List<Address> voters = voters();
     StorageAdmin admin = new StorageAdmin(network, loop, voters);
     return (placement == null ? completedFuture(StorageOverview.EMPTY) : admin.overview())
         .whenComplete((_, _) -> admin.close())
@@ -169,7 +182,7 @@ public final class ControllerNode implements RunningNode {
           host.network(),
           host.server(),
           host.newLoop("raft"),
-          RaftSettings.defaults());
+          RAFT);
     } catch (IOException e) {
       throw new StartupException(String.valueOf(e.getMessage()), e);
     }

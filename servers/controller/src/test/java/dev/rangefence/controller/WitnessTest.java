@@ -1,5 +1,6 @@
 package dev.rangefence.controller;
 
+import dev.rangefence.core.Address;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,6 +87,27 @@ class WitnessTest extends Story {
   }
 
   @Test
+  void theyWaitForAnOperatorIfOtherControllersHaveUsedStorageSince() {
+    long copy = cluster.group().end().index();
+    Address other = SimWorld.addressOf("controller-4");
+    cluster.startController("controller-4");
+    cluster.await(cluster.admin.addController(other));
+    cluster.runFor(seconds(1));
+    cluster.crashController("controller-4");
+    cluster.controllers.remove("controller-4");
+    Token guard = cluster.storage.guard(POSITION);
+    restore(copy);
+    cluster.crashController("controller-1");
+    cluster.runFor(seconds(5));
+
+    cluster.startController("controller-1");
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.storage.guard(POSITION)).as("no fence").isEqualTo(guard);
+    assertThatThrownBy(cluster::status).hasMessageContaining("as after a restore from a copy");
+  }
+
+  @Test
   void aMoveThatWasFencedAndNeverRecordedHaltsNobodyAndEndsNoLease() {
     CompletableFuture<RangeInfo> move = fenceWithoutRecord();
     cluster.await(move);
@@ -116,7 +138,12 @@ class WitnessTest extends Story {
     cluster.runFor(seconds(2.5));
     cluster.world.wires().release(c.name(), "controller-*");
     cluster.world.wires().holdAt(c.name(), "controller-*", LeaseMessage.Renew.class::isInstance);
-    cluster.runUntil(() -> c.agent.lease().nanosLeft() > seconds(1.4).toNanos(), seconds(2));
+    CompletableFuture<Void> welcomed = new CompletableFuture<>();
+    cluster
+        .world
+        .wires()
+        .onNext(LeaseMessage.Welcome.class::isInstance, () -> welcomed.complete(null));
+    cluster.runUntil(welcomed::isDone, seconds(2));
     cluster.world.wires().hold(c.name(), "controller-*");
 
     cluster.runFor(seconds(5));

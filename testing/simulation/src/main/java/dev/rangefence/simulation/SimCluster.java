@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.cache.ClusterMember;
+import dev.rangefence.cache.peers.ChannelMessage;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.controller.Controller;
 import dev.rangefence.controller.ControllerSettings;
@@ -30,6 +31,7 @@ import dev.rangefence.storage.group.GroupContext;
 import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.load.StorageLoad;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -119,6 +121,7 @@ final class SimCluster {
     this.fronted = fronted;
     RandomGenerator random = world.random();
     this.world = world;
+    world.wires().lookInside(ChannelMessage.Pass.class, ChannelMessage.Pass::message);
     this.disk = disk;
     this.tally = tally;
     storage = names("storage", random.nextInt(3, 5));
@@ -332,6 +335,7 @@ final class SimCluster {
             controllerSettings,
             new CompositeMeterRegistry());
     survey.follow(controller::witnessState);
+    survey.endLoadsWith(() -> StorageLoad.end(process, process.loop(), controllerAddresses()));
     runningControllers.put(process.name(), controller);
     runningPlacements.put(
         process.name(),

@@ -12,10 +12,12 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may open a link to this node, and with what rights. */
-record AccessCheck(Identity node, Affiliation affiliation, Security security) {
+record AccessCheck(
+    Identity node, Affiliation affiliation, Security security, Predicate<Protocol<?>> takesUsers) {
   /** The decision. */
   sealed interface Verdict {}
 
@@ -33,6 +35,11 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
   Verdict judge(
       Control.Hello hello, @Nullable Protocol<?> protocol, boolean certified, String host) {
     Identity caller = hello.caller();
+    String doubt = security.enabled() ? doubtAbout(caller.role(), protocol) : null;
+    if (doubt != null) {
+      // Not a rejection, since other nodes can serve this user, and this one may do so soon.
+      return new TurnedAway(Closure.lost(node.name() + ": " + doubt));
+    }
     Set<Right> rights = rightsOf(hello, certified);
     Login login = caller.role() == Role.CLIENT && security.enabled() ? hello.login() : null;
     if (rights.isEmpty()) {
@@ -81,6 +88,16 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
             host,
             login == null ? Peer.ALL_KEYS : Tls.of(security).accounts().keysOf(login));
     return new Admitted(peer, budgetOf(hello), cluster);
+  }
+
+  /** Why this node cannot vouch for its list of users, if that concerns the caller. */
+  private @Nullable String doubtAbout(Role caller, @Nullable Protocol<?> protocol) {
+    if ((caller == Role.CLIENT || caller == Role.GATEWAY)
+        && protocol != null
+        && !takesUsers.test(protocol)) {
+      return "it takes no users before the controllers have heard of it, or after it has left";
+    }
+    return caller == Role.CLIENT ? Tls.of(security).fence().problem().orElse(null) : null;
   }
 
   private FrameBudget budgetOf(Control.Hello hello) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A node's one port. */
 public final class NettyServer implements Server, AutoCloseable {
@@ -30,6 +31,10 @@ public final class NettyServer implements Server, AutoCloseable {
   private NettyServer(Address requested, AccessCheck access, Loops loops) {
     this.access = access;
     this.connections = new Connections(access.node().role());
+    // Their rights are gone already. With no link, clients turn to other servers.
+    if (access.security().enabled()) {
+      Tls.of(access.security()).fence().whenOutdated(connections::closeThoseOfUsers);
+    }
     ClusterQuery.serve(this, loops.next(), access.affiliation());
     listener =
         Sockets.listen(
@@ -47,12 +52,29 @@ public final class NettyServer implements Server, AutoCloseable {
    */
   public static NettyServer bind(
       Address address, Identity identity, Affiliation affiliation, Security security, Loops loops) {
-    return new NettyServer(address, new AccessCheck(identity, affiliation, security), loops);
+    return bind(address, identity, affiliation, security, any -> true, loops);
+  }
+
+  /** The same for a node that, under TLS, takes clients and gateways only at times. */
+  public static NettyServer bind(
+      Address address,
+      Identity identity,
+      Affiliation affiliation,
+      Security security,
+      Predicate<Protocol<?>> takesUsers,
+      Loops loops) {
+    return new NettyServer(
+        address, new AccessCheck(identity, affiliation, security, takesUsers), loops);
   }
 
   /** Lowers the limit on connections. Those that are open stay. */
   public void limitConnectionsTo(long most) {
     connections.limitTo(most);
+  }
+
+  /** Ends the links of clients and gateways. */
+  public void closeLinksOfUsers() {
+    connections.closeThoseOfUsers();
   }
 
   /** Where it listens. */

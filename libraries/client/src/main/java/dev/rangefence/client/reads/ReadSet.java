@@ -84,6 +84,9 @@ public final class ReadSet {
   /** Among many keys, each round may be spoilt by another that had been quiet. */
   private boolean quietKeyChanged;
 
+  /** Made with the first change. */
+  private @Nullable Churn churn;
+
   private boolean contradicted;
   private long clockCheckNanos;
   private long clockCheckMillis;
@@ -255,7 +258,9 @@ public final class ReadSet {
   }
 
   private void put(int slot, long encoded, Payload value, long from, long until, long group) {
-    quietKeyChanged |= isQuiet(slot) && from > timed(slot).from() && from > -QUIET_NANOS;
+    if (isAnswered(slot) && from > timed(slot).from()) {
+      noteLaterStart(slot, from);
+    }
     answered += isAnswered(slot) ? 0 : 1;
     versions[slot] = encoded ^ Long.MIN_VALUE;
     if (holdsValues()) {
@@ -268,6 +273,16 @@ public final class ReadSet {
     times[slot] = new Timed(from, until, group);
     maxFrom = Math.max(maxFrom, from);
     minUntil = Math.min(minUntil, until);
+  }
+
+  /** An absence or a page may start later each time, and so spoil rounds, with no new version. */
+  private void noteLaterStart(int slot, long from) {
+    Timed before = timed(slot);
+    quietKeyChanged |= isQuiet(slot) && from > -QUIET_NANOS;
+    if (from > before.until()) {
+      churn = churn == null ? new Churn() : churn;
+      churn.noteChange(slot, before.from() > before.until());
+    }
   }
 
   private void hold(int slot, Payload value) {
@@ -381,6 +396,11 @@ public final class ReadSet {
       spans.set(slot, answer.from(), answer.until(), answer.group());
     }
     return spans.review();
+  }
+
+  /** Null while no answer has changed. */
+  @Nullable Churn churn() {
+    return churn;
   }
 
   /** Whether writes of this slot are likely to spoil the next round (S5). */

@@ -4,6 +4,7 @@ import dev.rangefence.cache.keys.flow.Decline;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.owner.Openness;
 import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.control.admin.ImportMarks;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -38,10 +39,16 @@ import org.jspecify.annotations.Nullable;
 final class Permission {
   private static final Decline FORBIDDEN = new Decline(Refusal.FORBIDDEN, "");
   private static final Decline RESERVED = new Decline(Refusal.FORBIDDEN, GatewayKeys.RESERVED);
+  private static final Decline SUPERSEDED = new Decline(Refusal.FORBIDDEN, Loading.SUPERSEDED);
 
   /** An earlier release would open the cluster without ending a direct load (I11). */
   private static final Decline OLD_LOADER =
       new Decline(Refusal.FORBIDDEN, "load this cluster with a command of release 0.5 or later");
+
+  /** It answers no roll call, so its write could land after its death, on top of a later one. */
+  private static final Decline OLD_WRITER =
+      new Decline(
+          Refusal.FORBIDDEN, "a write with no version needs a client of release 0.5 or later");
 
   private static final int REMEMBERED_POSITIONS = 256;
 
@@ -139,18 +146,32 @@ final class Permission {
     if (isLoader() && touchesKeys(request) && !link.peerVersion().isAtLeast(ClusterVersion.V0_5)) {
       return OLD_LOADER;
     }
+    if (request instanceof Request.Write write && couldOutliveItsClient(write)) {
+      return OLD_WRITER;
+    }
     Openness openness = ownership.openness();
     if (openness == Openness.OPEN || !touchesKeys(request)) {
       return null;
     } else if (openness == Openness.UNKNOWN) {
       return Decline.UNWELCOMED;
+    } else if (!isLoader()) {
+      return Decline.CLOSED;
     }
-    return isLoader() ? null : Decline.CLOSED;
+    return request instanceof Request.Write && isSuperseded() ? SUPERSEDED : null;
+  }
+
+  /**
+   * A write that passes here before a recovery is never applied after it, since every tenure is
+   * then new (C8).
+   */
+  private boolean isSuperseded() {
+    String name = link.peer().name();
+    return !name.equals(Loading.CLIENT_NAME) && !name.equals(Loading.clientName(ownership.birth()));
   }
 
   /** Whether the link's writes are allowed only while the cluster is closed (I9). */
   boolean isLoader() {
-    return link.peer().name().equals(Loading.CLIENT_NAME);
+    return link.peer().name().startsWith(Loading.CLIENT_NAME);
   }
 
   /** Any client can take a loader's name, and a loader's writes can open the cluster. */
@@ -158,11 +179,16 @@ final class Permission {
     return isLoader() && touchesKeys(request) && !link.peer().may(Right.ADMIN);
   }
 
+  private boolean couldOutliveItsClient(Request.Write write) {
+    return !link.peerVersion().isAtLeast(ClusterVersion.V0_5)
+        && !write.transaction().unversionedKeys().isEmpty();
+  }
+
   /** No backup would have it. A loader keeps its banners there. */
   private boolean hidesAKey(Transaction write) {
     for (Change change : write.changes()) {
       if (GatewayKeys.include(change.key())) {
-        return !isLoader();
+        return !isLoader() && !ImportMarks.isAllOf(write);
       }
     }
     return false;
@@ -213,7 +239,9 @@ final class Permission {
 
   private boolean covers(Transaction transaction) {
     Predicate<Key> keys = scope();
-    return coversAll || transaction.keysAndPrefixes().stream().allMatch(keys);
+    return coversAll
+        || transaction.keysAndPrefixes().stream().allMatch(keys)
+        || ImportMarks.isAllOf(transaction);
   }
 
   /**

@@ -36,6 +36,11 @@ public interface StorageSurvey {
   /** Hears whether the cluster is open to applications (I9), before any node can have joined it. */
   default void noteOpen(boolean open) {}
 
+  /** Has every tablet refuse loaders from now on (I11). The future completes on any thread. */
+  default CompletableFuture<Void> endLoads() {
+    return completedFuture(null);
+  }
+
   /** Whether storage is a copy that still has its original's id (H12). Like {@link #survey}. */
   default CompletableFuture<Boolean> isACopy() {
     return completedFuture(false);

@@ -1,5 +1,6 @@
 package dev.rangefence.controller.witness;
 
+import dev.rangefence.controller.leader.Charter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.control.admin.AdminMessage;
@@ -125,6 +126,8 @@ public final class StorageWitness {
   private volatile boolean awaitsWord;
   private boolean tookWord;
   private boolean recoveryWanted;
+  private boolean readingCharter;
+  private boolean replaced;
 
   /** The cluster that the latest request to recover has named, if any. */
   private @Nullable ClusterId meant;
@@ -221,6 +224,29 @@ public final class StorageWitness {
     return recovery != null
         ? recovery.progress()
         : Objects.requireNonNullElse(waitingFor, "starting");
+  }
+
+  /**
+   * Starts a recovery that no operator has asked for. It would fence any other controllers, so
+   * storage's charter must name none (I12). Call it again until the halt has changed.
+   */
+  public void recoverUnlessReplaced() {
+    if (!readingCharter && !replaced) {
+      readingCharter = true;
+      Charter.newestIn(store)
+          .whenComplete((found, failure) -> {
+            readingCharter = false;
+            if (failure == null && state.witnessState().halt() == Halt.VOTER_AWAY) {
+              meant = null;
+              replaced = found.filter(this::namesOthers).isPresent();
+              recoveryWanted |= !replaced;
+            }
+          });
+    }
+  }
+
+  private boolean namesOthers(Charter charter) {
+    return !leaderTerm.controllers().containsAll(charter.voters());
   }
 
   /**
@@ -478,7 +504,7 @@ public final class StorageWitness {
   }
 
   private CompletableFuture<Void> haltAsOld() {
-    Halt old = listener.missedAVoter() ? Halt.VOTER_AWAY : Halt.STATE_OLD;
+    Halt old = listener.missedAVoter() && !replaced ? Halt.VOTER_AWAY : Halt.STATE_OLD;
     return halt(state.hasBegun() ? old : Halt.STATE_LOST);
   }
 
@@ -556,15 +582,17 @@ public final class StorageWitness {
   private CompletableFuture<Void> rebuild(Token highest) {
     Token fence = leapFrom(highest);
     databaseCheck.hear(state.database().level());
-    boolean begun = state.hasBegun();
-    boolean closedWithoutBanners = !begun && highest.value() >= CLOSED_TOKENS;
-    Recovery running = new Recovery(leaderTerm, store, fence, closedWithoutBanners, databaseCheck);
+    Inheritance inheritance =
+        new Inheritance(leaderTerm, state, store, survey, fence, highest.value() >= CLOSED_TOKENS);
+    Recovery running =
+        new Recovery(
+            leaderTerm, store, fence, () -> inheritance.take(settings.sharder()), databaseCheck);
     recovery = running;
-    int ranges = begun ? state.targetRanges() : settings.ranges();
-    boolean sharder = begun ? state.sharderOn() : settings.sharder();
+    int ranges = state.hasBegun() ? state.targetRanges() : settings.ranges();
     return running
         .outlastEarlierLeases()
-        .thenCompose(_ -> leaderTerm.commit(new Command.Reset(ranges, sharder, aboveHeard(fence))))
+        .thenCompose(
+            _ -> leaderTerm.commit(new Command.Reset(ranges, state.sharderOn(), aboveHeard(fence))))
         .thenRun(() ->
             LOG.log(
                 Level.WARNING, "the controllers were rebuilt from storage, above token " + fence))
