@@ -38,6 +38,8 @@ A write that was sent at once after the move was acknowledged by 0.5.0, and now 
 A database that never had a standby pays two logins a second. An address with several hosts pays nothing, since there an adoption says when the primary has changed. The manual tells those who mind to use that.
 A database with a standby now takes no writes while it has no free connection, or after the password in the address has expired.
 
-## What we did not do
+## Commits that were never recorded
 
-A commit that was never recorded was never acknowledged, so the successor need not have it. But the leader cannot tell such a report from one that a server makes of writes which restored controllers have forgotten (H10). It stops and asks for `accept-loss` in both cases.
+They were never acknowledged, so the successor need not have them. We first thought that the leader could not tell such a report from one of writes which restored controllers have forgotten (H10), and asked for `accept-loss` in both cases.
+But a server names all of those in the first report of a session. So the leader keeps that level apart, and lets a successor lack only what came later and is not in its log. It records nothing else while it examines that successor.
+A new leader or a new session in that moment still ends in `accept-loss`. The same argument holds for every fail-over, but we use it only where a login has shown that the name moved.

@@ -10,4 +10,5 @@ Found by an independent test of 0.5.0, with real servers behind a forwarder that
 
 **Tests.** `HistoryTest.noCommitIsAcknowledgedWhileTheNameLeadsElsewhere`, the first three of `PretendersTest`, the simulation's `MovedName`, and the model `former-primaries`. In the test's read-only and synchronous variants, writes now go on 2 s after the move.
 
-**Left.** A write that reaches the former primary in the half second before the leader notices is committed there, and ends as unknown. The cluster then asks for `accept-loss`, although it acknowledged nothing that is missing.
+**A bug of the first fix.** A write that reached the former primary in the half second before the leader noticed ended as unknown, but the cluster then asked for `accept-loss`. We had listed that as rare. An independent test met it in three switch-overs of three with no writer at all, since the cluster writes a record of its own when a fronted database moves too.
+The leader now goes on if the successor lacks only what it never recorded (`HistoryTest.aWriteThatEndedAsUnknownOnAFormerPrimaryNeedsNoAcceptedLoss`).

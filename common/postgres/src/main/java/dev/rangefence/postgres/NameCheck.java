@@ -29,8 +29,8 @@ final class NameCheck {
   private CompletableFuture<?> reviewing = completedFuture(null);
   private volatile boolean mayHaveStandby = true;
 
-  /** Whether the latest login that was answered met another instance. */
-  private volatile boolean moved;
+  /** The instance that the latest login asked for, if another one answered. */
+  private volatile @Nullable Long left;
 
   private volatile @Nullable String failure;
   private volatile long failedAtNanos;
@@ -45,9 +45,13 @@ final class NameCheck {
 
   /** Completes on any thread. A login that fails shows nothing, and so counts as a no. */
   CompletableFuture<Boolean> confirm(long instance) {
-    return hosts.count() == 1 && (mayHaveStandby || moved)
+    return hosts.count() == 1 && (mayHaveStandby || hasLeft(instance))
         ? logIn(instance)
         : completedFuture(true);
+  }
+
+  boolean hasLeft(long instance) {
+    return Long.valueOf(instance).equals(left);
   }
 
   /** On the inspector's thread. It turns an idle cluster to the successor too. */
@@ -79,7 +83,7 @@ final class NameCheck {
     try (Connection connection = hosts.connectTo(0)) {
       boolean same = History.isAt(connection, instance);
       failure = null;
-      moved = !same;
+      left = same ? null : instance;
       if (!same) {
         reconnect.run();
       }

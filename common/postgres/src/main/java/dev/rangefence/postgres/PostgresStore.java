@@ -263,6 +263,11 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
+  public boolean hasNameLeft(long instance) {
+    return storage.name.hasLeft(instance);
+  }
+
+  @Override
   public void review(long instance) {
     storage.inspector.submit(connection -> {
       if (History.isAt(connection, instance)) {

@@ -56,6 +56,8 @@ final class FakeDatabase {
   /** Whether a new login would lead to another server, or to none. */
   boolean nameHasMoved;
 
+  private long left = -1;
+
   private boolean hangs;
   private long hungAdmission;
   private long acknowledged;
@@ -387,7 +389,13 @@ final class FakeDatabase {
 
     @Override
     public CompletableFuture<Boolean> isStillNamed(long on) {
+      left = nameHasMoved ? on : -1;
       return nameHasMoved ? later(() -> false) : CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public boolean hasNameLeft(long on) {
+      return on == left;
     }
 
     @Override

@@ -65,20 +65,35 @@ class HistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server's level does not say which of its commits were never recorded",
-      withExceptions = AssertionError.class)
   void aWriteThatEndedAsUnknownOnAFormerPrimaryNeedsNoAcceptedLoss() {
-    start(1);
-    database.nameHasMoved = true;
-    cluster.await(database.recordedCommitFrom(owner.name()));
+    commitOnAFormerPrimary();
 
     database.rollBack(1);
     database.failOver();
+    cluster.runFor(seconds(1));
     database.nameHasMoved = false;
-    cluster.runFor(seconds(5));
 
     assertThat(cluster.await(cluster.admin.loss())).isEmpty();
+    cluster.settle(seconds(5));
+    assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
+  void aSuccessorThatAlsoLacksARecordedWriteIsRefused() {
+    commitOnAFormerPrimary();
+
+    database.rollBack(2);
+    database.failOver();
+    cluster.runFor(seconds(3));
+
+    assertRefused();
+  }
+
+  private void commitOnAFormerPrimary() {
+    start(1);
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+    database.nameHasMoved = true;
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isFalse();
   }
 
   @Test

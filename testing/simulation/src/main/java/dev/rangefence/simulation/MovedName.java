@@ -1,5 +1,6 @@
 package dev.rangefence.simulation;
 
+import dev.rangefence.store.history.Sighting.Instance;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed in which the store's only name moves under load, while every open connection stays with
- * the former primary (H11). The leading controller may die meanwhile.
+ * the former primary (H11). The leading controller may die meanwhile. The successor lacks the
+ * commits since the move, and may lack earlier ones.
  */
 public final class MovedName {
   private static final int WRITES = 40;
@@ -33,9 +35,11 @@ public final class MovedName {
     load.awaitService();
     load.run(world.random().nextInt(500));
 
+    Instance former = cluster.database.now();
     cluster.database.nameHasMoved = true;
+    cluster.database.left = former.id();
     List<CompletableFuture<WriteOutcome>> late = new ArrayList<>();
-    int deathAt = world.random().nextInt(WRITES);
+    int deathAt = world.random().nextInt(3 * WRITES);
     for (int i = 0; i < WRITES; i++) {
       late.add(client.write(Key.of("late-" + i), Bytes.utf8("revoked"), Condition.always()));
       if (i == deathAt) {
@@ -48,8 +52,10 @@ public final class MovedName {
       throw new Violation(Check.NO_SILENT_LOSS, "a former primary's commit was acknowledged");
     }
 
+    int since = (int) former.level().commitsBehind(cluster.database.now().level());
+    load.onReplaced(cluster.database.failOver(since + world.random().nextInt(2) * 8));
+    load.run(500);
     cluster.database.nameHasMoved = false;
-    load.onReplaced(cluster.database.failOver(1));
     load.heal();
     load.awaitService();
   }

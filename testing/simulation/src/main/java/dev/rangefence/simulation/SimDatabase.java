@@ -37,6 +37,9 @@ final class SimDatabase {
   /** Whether a new login would lead to another server than the open connections do. */
   boolean nameHasMoved;
 
+  /** The instance that the name has moved away from, if any. */
+  long left = -1;
+
   /** The processes that cannot reach it. */
   final Set<String> cutOff = new HashSet<>();
 

@@ -221,6 +221,11 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   }
 
   @Override
+  public boolean hasNameLeft(long instance) {
+    return instance == database.left;
+  }
+
+  @Override
   public void review(long instance) {
     // No standby comes or goes.
   }

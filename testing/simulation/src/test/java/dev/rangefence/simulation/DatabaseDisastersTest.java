@@ -97,6 +97,14 @@ class DatabaseDisastersTest {
   }
 
   @Test
+  void withEveryLossTakenForAnUnrecordedOneAWriteIsLost() {
+    assertCaught(
+        MovedName.class,
+        Check.NO_SILENT_LOSS,
+        new Mutant(JUDGE, "lacksOnlyUnrecorded", Mutant::returnTrue));
+  }
+
+  @Test
   void everySeedWithTwoHostsKeepsThemToo() {
     Seeds.assertAllHold(SEEDS, TwoHosts::failureOf);
   }

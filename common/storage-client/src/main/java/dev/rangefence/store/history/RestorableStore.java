@@ -91,6 +91,11 @@ public interface RestorableStore extends Store {
     return CompletableFuture.completedFuture(true);
   }
 
+  /** Whether the latest login that asked for {@code instance} met another one (H11). */
+  default boolean hasNameLeft(long instance) {
+    return false;
+  }
+
   /**
    * Finds out whether the admitted instance takes commits, for the gate's {@link Gate#problem}. It
    * also notes there under which name it is used, and whether it has had a standby (H6, H9).

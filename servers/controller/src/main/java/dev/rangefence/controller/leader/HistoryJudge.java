@@ -75,7 +75,17 @@ final class HistoryJudge {
   /** Each server's latest level, until it has been told that this is committed. */
   private final Map<ServerRecord, CommitLevel> unrecorded = new LinkedHashMap<>();
 
+  /** The leases whose holders have reported since their latest welcome. */
+  private final Set<Long> heard = new HashSet<>();
+
   private CommitLevel acknowledged;
+
+  /**
+   * What other leaders may have let be acknowledged, also in a history that this log has forgotten.
+   * Of all later commits, none was acknowledged before this leader had recorded it.
+   */
+  private CommitLevel inherited;
+
   private @Nullable Ruled ruled;
 
   /** The instance that is refused until an operator accepts it. */
@@ -101,6 +111,7 @@ final class HistoryJudge {
     this.leases = leases;
     this.store = store;
     this.acknowledged = state.database().level();
+    this.inherited = acknowledged.max(store.gate().level());
     this.lastSightNanos = term.nanos();
     term.every(RestorableStore.LOOK_PAUSE, this::tick);
     term.every(REVIEW_PAUSE, this::review);
@@ -108,6 +119,7 @@ final class HistoryJudge {
 
   /** Starts a session with the current ruling. */
   void onWelcome(ServerRecord server) {
+    heard.remove(server.id());
     if (ruled != null) {
       server.send(ruled);
     }
@@ -119,6 +131,9 @@ final class HistoryJudge {
         state.database().lineage() != Instance.NONE.lineage()
             && report.level().isForeignTo(acknowledged);
     acknowledged = acknowledged.max(forks ? report.level().forked() : report.level());
+    if (heard.add(from.id()) || forks) {
+      inherited = acknowledged;
+    }
     if (state.database().level().covers(report.level())) {
       tellRecorded(from);
     } else {
@@ -188,9 +203,9 @@ final class HistoryJudge {
 
   /** One commit at a time, which all the reports that came during the one before it share. */
   private void recordLevel() {
-    if (!recording && !state.database().level().covers(acknowledged)) {
+    CommitLevel level = isInDoubt() && hasNameLeft() ? inherited : acknowledged;
+    if (!recording && !state.database().level().covers(level)) {
       recording = true;
-      CommitLevel level = acknowledged;
       mayRecord()
           .thenAccept(allowed -> {
             if (allowed && !closed) {
@@ -265,7 +280,14 @@ final class HistoryJudge {
     sighted = true;
     lastSightNanos = term.nanos();
     String objection = sighting.inLifeOf(known.wanted()).objection(known.wanted());
-    if (objection != null) {
+    if (objection != null && sighting instanceof Instance found && lacksOnlyUnrecorded(found)) {
+      if (known.complete()) {
+        lacking = null;
+        beginLife(found);
+      } else {
+        closeGatesFor(found);
+      }
+    } else if (objection != null) {
       lacking = sighting instanceof Instance found ? found : null;
       examined = Instance.NONE.id();
       Ruling refusal = new Ruling.Closed(true, adviceOnStandby(known.wanted()) + objection);
@@ -279,6 +301,27 @@ final class HistoryJudge {
       }
     } else if (sighting instanceof Instance found) {
       examine(found, known);
+    }
+  }
+
+  /** Writes may reach a former primary until its successor is noticed, and end as unknown (H11). */
+  private boolean lacksOnlyUnrecorded(Instance found) {
+    CommitLevel needed = state.database().level().max(inherited);
+    return hasNameLeft()
+        && found.id() != state.database().id()
+        && needed.ofLastAdmission().equals(acknowledged.ofLastAdmission())
+        && found.inLifeOf(needed).objection(needed) == null;
+  }
+
+  private boolean hasNameLeft() {
+    return store.hasNameLeft(state.database().id());
+  }
+
+  private void closeGatesFor(Instance found) {
+    if (found.id() != examined || !isInDoubt()) {
+      examined = found.id();
+      lacking = null;
+      rule(EXAMINING);
     }
   }
 
@@ -302,11 +345,7 @@ final class HistoryJudge {
         rule(admitted());
       }
     } else if (!known.complete()) {
-      if (found.id() != examined || !isInDoubt()) {
-        examined = found.id();
-        lacking = null;
-        rule(EXAMINING);
-      }
+      closeGatesFor(found);
     } else if (found.lineage() == admitted.lineage()
         && found.level().life() == known.wanted().life()) {
       lacking = null;
