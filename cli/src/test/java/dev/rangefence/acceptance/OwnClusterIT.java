@@ -1,6 +1,5 @@
 package dev.rangefence.acceptance;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -68,7 +68,8 @@ final class OwnClusterIT {
       database.runClient("pg_restore", "--exit-on-error", "-d", "postgres", "dump");
       cluster.nodes().forEach(LocalNode::start);
       Eventually.passes(() ->
-          assertThat(cluster.node("controller-1").problems()).anyMatch(it -> it.contains("rangefence recover")));
+          assertThat(cluster.node("controller-1").problems())
+              .anyMatch(it -> it.contains("rangefence recover")));
 
       cli.run("recover", "--yes", "--cluster", id).fails(REFUSED, "a copy of cluster " + id);
       cli.ok("recover", "--yes", "--cluster", cluster.name());

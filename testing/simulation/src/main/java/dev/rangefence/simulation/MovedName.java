@@ -1,6 +1,5 @@
 package dev.rangefence.simulation;
 
-import dev.rangefence.store.history.Sighting.Instance;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
@@ -8,6 +7,7 @@ import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.simulation.Violation.Check;
+import dev.rangefence.store.history.Sighting.Instance;
 import dev.rangefence.testkit.SimWorld;
 import java.util.ArrayList;
 import java.util.List;
