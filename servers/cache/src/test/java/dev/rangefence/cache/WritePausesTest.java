@@ -164,7 +164,7 @@ class WritePausesTest extends Story {
   /** A term of under a second holds writes as they arrive, and a longer one before storage. */
   @ParameterizedTest
   @ValueSource(strings = {"900", "1600", "900 1600"})
-  void aBusyKeyIsPausedForTheShortestTermWhateverItsReadersAsk(String terms) {
+  void aBusyKeyIsPausedForTheShortestTermAtFirst(String terms) {
     long[] position = {Key.of("{t}").position()};
     for (String term : terms.split(" ", -1)) {
       reader.call(new Request.Pause(1, Integer.parseInt(term), position));
@@ -178,6 +178,20 @@ class WritePausesTest extends Story {
     world.runFor(WritePauses.TERM.multipliedBy(3).dividedBy(4));
 
     assertThat(writes).allMatch(write -> write.getNow(null) instanceof Reply.Committed);
+  }
+
+  @Test
+  void aReaderThatKeepsAskingGetsItsWholeTermOfABusyKey() {
+    for (int round = 0; round < 3; round++) {
+      reader.call(new Request.Pause(1, 900, new long[] {Key.of("{t}").position()}));
+    }
+    settle();
+    List<CompletableFuture<CacheMessage>> writes =
+        Stream.generate(() -> client.put("{t}k", "v")).limit(2 * WritePauses.BUSY_WRITES).toList();
+
+    world.runFor(WritePauses.TERM.multipliedBy(2));
+
+    assertThat(writes).noneMatch(CompletableFuture::isDone);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  * writers' turn lasts as long as they have waited, up to {@link #TERM}, or they would get only one
  * commit for each pause.
  *
- * <p>A long term is for a key with few writes. Slow readers overlap, and would keep a busy one
- * paused nearly all the time. So a gate that has kept {@link #BUSY_WRITES} waiting for {@link
- * #TERM} opens, whoever has asked for it, and those writes are not held again before storage.
+ * <p>Slow readers overlap, and would keep a busy key paused nearly all the time. So a gate that has
+ * kept {@link #BUSY_WRITES} waiting for {@link #TERM} opens, and those writes are not held again
+ * before storage. Only a reader that keeps asking gets its whole term there: it has shown that less
+ * will not do, and would otherwise go on pausing until it timed out.
  *
  * <p>A pause holds only the writes of keys that its user may read. Its positions cannot show that,
  * since a tag can put a key with any prefix at any position. So each list of prefixes has gates of
@@ -47,6 +49,8 @@ public final class WritePauses {
   public static final Duration LONGEST_TERM = Duration.ofMillis(1600);
 
   public static final int BUSY_WRITES = 64;
+
+  private static final int REQUESTS_THAT_INSIST = 3;
 
   private static final Duration SLOW_READERS_TERM = Duration.ofSeconds(1);
 
@@ -66,10 +70,16 @@ public final class WritePauses {
     private final Duration term;
     private final Stage stage;
     private final Predicate<Key> keys;
+    private final boolean insists;
     private long number;
 
-    /** A position may be named twice, and is then paused twice. */
-    public Pause(long[] positions, int wantedMillis, Predicate<Key> keys) {
+    /**
+     * A position may be named twice, and is then paused twice.
+     *
+     * @param request 1 for its reader's first
+     */
+    public Pause(long[] positions, int wantedMillis, int request, Predicate<Key> keys) {
+      this.insists = request >= REQUESTS_THAT_INSIST;
       this.keys = keys;
       this.positions = positions;
       term = Duration.ofMillis(Math.clamp(wantedMillis, TERM.toMillis(), LONGEST_TERM.toMillis()));
@@ -88,6 +98,7 @@ public final class WritePauses {
   /** A position with at least one pause. */
   private static final class Gate {
     int pauses;
+    int insisting;
 
     /** How many of them the held writes wait for: those numbered up to {@link #lastAwaited}. */
     int awaited;
@@ -194,7 +205,7 @@ public final class WritePauses {
   private synchronized void review(Gate gate, int openings, long position, Loop loop) {
     if (gate.openings != openings) {
       return;
-    } else if (gate.arrivals < BUSY_WRITES) {
+    } else if (gate.arrivals < BUSY_WRITES || isInsistedOn(position)) {
       reviewLater(gate, openings, position, loop);
       return;
     }
@@ -205,14 +216,22 @@ public final class WritePauses {
     }
   }
 
+  private boolean isInsistedOn(long position) {
+    return Stream.of(Stage.values())
+        .flatMap(stage -> gatesAt(position, stage).values().stream())
+        .anyMatch(gate -> gate.insisting > 0);
+  }
+
   /** The caller must {@link #end} it, once, within its term. */
   public synchronized void begin(Pause pause) {
     pause.number = ++lastNumber;
     for (long position : pause.positions) {
-      gates
-          .computeIfAbsent(new Place(position, pause.stage), _ -> new LinkedHashMap<>())
-          .computeIfAbsent(pause.keys, _ -> new Gate())
-          .pauses++;
+      Gate gate =
+          gates
+              .computeIfAbsent(new Place(position, pause.stage), _ -> new LinkedHashMap<>())
+              .computeIfAbsent(pause.keys, _ -> new Gate());
+      gate.pauses++;
+      gate.insisting += pause.insists ? 1 : 0;
     }
     any = !gates.isEmpty();
   }
@@ -225,6 +244,7 @@ public final class WritePauses {
       if (pause.number <= gate.lastAwaited && --gate.awaited == 0) {
         gate.open();
       }
+      gate.insisting -= pause.insists ? 1 : 0;
       if (--gate.pauses == 0) {
         here.remove(pause.keys);
       }
