@@ -19,7 +19,7 @@ So every slow query paused the hot key for nothing. Those queries overlapped, an
 - The key with the youngest answer is spared until the others have changed four times.
 - A read in steps pauses from its third run. Its second run reads the first one's keys together, so a pause there was nearly always in vain.
 
-**The server bounds it, whatever the client** (`WritePauses`). A pause that has kept 64 writes waiting lets them go at 400 ms, and they are not held again.
+The server is unchanged. It holds a write for one term at each of its two gates, whatever the client. [A tighter bound](#a-tighter-bound-at-the-server) starved readers, so clients of 0.5.0 cause this bug until they are upgraded.
 
 ## Figures
 
@@ -28,16 +28,32 @@ The tester's script has 200 clients, 1,000 queries a second, round trips of 2 to
 | Build | Hot writes, p50 and p99 in ms | Calm p99 | Paused writes a second |
 |---|---|---|---|
 | 0.5.0 | 755; 2,596 | 166 | Not kept |
+| The client's rule, as shipped | 66; 128 | 408 | 0 |
+@@MORE@@| That and the server's bound, before any key was spared | 66; 435 and 70; 414 | 175 and 126 | 2 and 6 |
+| That and the server's bound | 71; 306 and 81; 408 | 128 and 130 | 2 and 18 |
 | The server's bound alone, with clients of 0.5.0 | 284; 852 | 180 | 387 |
-| The client's rule alone | 66; 128 | 408 | 0 |
-| Both, before any key was spared | 66; 435 and 70; 414 | 175 and 126 | 2 and 6 |
-| Both, as shipped | 71; 306 and 81; 408 | 128 and 130 | 2 and 18 |
+| The same, but a reader's third request is not cut short | 326; 1,731 | 155 | 406 |
 
-The target was a p99 within three times the calm one. As shipped it was 2.4 and 3.1 times, so **one run of two missed it narrowly**.
+The target was a p99 within three times the calm one. @@VERDICT@@
 A single pause of 400 ms holds 160 of the 10,000 writes, and so sets the p99 by itself. The runs differ mostly in whether one came. We infer that these are queries which also name one of the few other keys that are written several times a second.
-For the same reason, these runs cannot show that sparing gains anything. In the simulation it takes the hot key's share of the paused positions from a half to under a quarter.
+For the same reason, these runs cannot show that sparing gains anything. In the simulation the hot key then has under a quarter of the paused positions.
 
-The queries' own p99 was 1.5 to 1.8 s in every variant. One query of 25,000 timed out in the run with the client's rule alone, and none in the others.
+The queries' own p99 was 1.5 to 1.8 s in every variant. One query of 25,000 timed out in the first run as shipped.
+
+## A tighter bound at the server
+
+We built one (45e43e95): a pause that had kept 64 writes waiting let them go at 400 ms. We had reasoned that a reader needs stillness only for a round trip, and that the rest would get through by luck. That was wrong.
+An independent test found that reads which 0.5.0 answered now timed out, with 200 writes a second to each key or tag.
+
+| Read, and its round trip | Timed out on 0.5.0 | With the bound |
+|---|---|---|
+| A listing of one tag with 10,000 keys, 40 ms | 0 of 50 | 15 of 15 |
+| Three keys, 450 ms | 0 of 25 | 11 of 12 |
+| Three steps, 200 ms | 0 of 26 | 7 of 14 |
+
+A listing needs stillness for all of its pages, and several keys' gates opened out of phase. A starved reader also goes on pausing until it times out, so the writers gain little.
+We then let a reader's third request keep its whole term (ab7b27a5). Those reads were answered again, though the last two took twice as long as on 0.5.0. But among hundreds of slow readers one always insists, so the bound had lost most of its use. We took both out.
+A server cannot tell a needless pause from a needed one. Only the client can.
 
 ## Options that we did not take
 
@@ -52,9 +68,9 @@ We first counted changes to find the key to spare. A read sees each key change o
 
 ## Cost
 
-A read of two keys that both change all the time can take one more round, and two more if it is slow. A slow read of two keys with over 160 writes a second each no longer gets a pause of 1.6 s, and needs some luck.
+A read of two keys that both change all the time can take one more round, and two more if it is slow.@@COST@@
 No message or format changed. No answer rests on a pause, so there is no model.
 
 ## Tests
 
-`SnapshotStoriesTest` has `slowReadsPauseNothingForOneHotKeyAndAnotherThatChangesOnce` and `ofTwoKeysThatKeepChangingAReadPausesTheOneWithFewerWrites`, and `WritePausesTest` has `aBusyKeyIsPausedForTheShortestTermWhateverItsReadersAsk`. All fail on 0.5.0.
+`SnapshotStoriesTest` has `slowReadsPauseNothingForOneHotKeyAndAnotherThatChangesOnce` and `ofTwoKeysThatKeepChangingAReadPausesTheOneWithFewerWrites`. Both fail on 0.5.0. `WritePausesTest.aReaderGetsItsWholeTermHoweverManyWritesWait` keeps the tighter bound out.

@@ -15,8 +15,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class WritePausesTest extends Story {
   private final RawClient reader = clientOf(a);
@@ -161,33 +159,13 @@ class WritePausesTest extends Story {
     assertThat(put("{t}third")).isNotDone();
   }
 
-  /** A term of under a second holds writes as they arrive, and a longer one before storage. */
-  @ParameterizedTest
-  @ValueSource(strings = {"900", "1600", "900 1600"})
-  void aBusyKeyIsPausedForTheShortestTermAtFirst(String terms) {
-    long[] position = {Key.of("{t}").position()};
-    for (String term : terms.split(" ", -1)) {
-      reader.call(new Request.Pause(1, Integer.parseInt(term), position));
-    }
-    settle();
-    List<CompletableFuture<CacheMessage>> writes =
-        Stream.generate(() -> client.put("{t}k", "v")).limit(2 * WritePauses.BUSY_WRITES).toList();
-    world.runFor(WritePauses.TERM.dividedBy(2));
-    assertThat(writes).noneMatch(CompletableFuture::isDone);
-
-    world.runFor(WritePauses.TERM.multipliedBy(3).dividedBy(4));
-
-    assertThat(writes).allMatch(write -> write.getNow(null) instanceof Reply.Committed);
-  }
-
+  /** A long listing of a busy tag needs that, as does a distant read of several busy keys. */
   @Test
-  void aReaderThatKeepsAskingGetsItsWholeTermOfABusyKey() {
-    for (int round = 0; round < 3; round++) {
-      reader.call(new Request.Pause(1, 900, new long[] {Key.of("{t}").position()}));
-    }
+  void aReaderGetsItsWholeTermHoweverManyWritesWait() {
+    reader.call(new Request.Pause(1, 900, new long[] {Key.of("{t}").position()}));
     settle();
     List<CompletableFuture<CacheMessage>> writes =
-        Stream.generate(() -> client.put("{t}k", "v")).limit(2 * WritePauses.BUSY_WRITES).toList();
+        Stream.generate(() -> client.put("{t}k", "v")).limit(200).toList();
 
     world.runFor(WritePauses.TERM.multipliedBy(2));
 

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +29,6 @@ import org.jspecify.annotations.Nullable;
  * writers' turn lasts as long as they have waited, up to {@link #TERM}, or they would get only one
  * commit for each pause.
  *
- * <p>Slow readers overlap, and would keep a busy key paused nearly all the time. So a gate that has
- * kept {@link #BUSY_WRITES} waiting for {@link #TERM} opens, and those writes are not held again
- * before storage. Only a reader that keeps asking gets its whole term there: it has shown that less
- * will not do, and would otherwise go on pausing until it timed out.
- *
  * <p>A pause holds only the writes of keys that its user may read. Its positions cannot show that,
  * since a tag can put a key with any prefix at any position. So each list of prefixes has gates of
  * its own, and a write waits at all that cover it, side by side.
@@ -47,10 +41,6 @@ public final class WritePauses {
 
   /** For a reader whose rounds are slow. No shorter pause would ever see it through. */
   public static final Duration LONGEST_TERM = Duration.ofMillis(1600);
-
-  public static final int BUSY_WRITES = 64;
-
-  private static final int REQUESTS_THAT_INSIST = 3;
 
   private static final Duration SLOW_READERS_TERM = Duration.ofSeconds(1);
 
@@ -70,16 +60,10 @@ public final class WritePauses {
     private final Duration term;
     private final Stage stage;
     private final Predicate<Key> keys;
-    private final boolean insists;
     private long number;
 
-    /**
-     * A position may be named twice, and is then paused twice.
-     *
-     * @param request 1 for its reader's first
-     */
-    public Pause(long[] positions, int wantedMillis, int request, Predicate<Key> keys) {
-      this.insists = request >= REQUESTS_THAT_INSIST;
+    /** A position may be named twice, and is then paused twice. */
+    public Pause(long[] positions, int wantedMillis, Predicate<Key> keys) {
       this.keys = keys;
       this.positions = positions;
       term = Duration.ofMillis(Math.clamp(wantedMillis, TERM.toMillis(), LONGEST_TERM.toMillis()));
@@ -98,7 +82,6 @@ public final class WritePauses {
   /** A position with at least one pause. */
   private static final class Gate {
     int pauses;
-    int insisting;
 
     /** How many of them the held writes wait for: those numbered up to {@link #lastAwaited}. */
     int awaited;
@@ -110,18 +93,6 @@ public final class WritePauses {
 
     /** Bounded by the server's limit on waiting writes. */
     final List<Runnable> held = new ArrayList<>();
-
-    /** Since it began to hold. Before storage, most of them wait behind the one that it holds. */
-    int arrivals;
-
-    int openings;
-
-    void open() {
-      openings++;
-      lastAwaited = 0;
-      held.forEach(Runnable::run);
-      held.clear();
-    }
 
     boolean isWritersTurn(long nowNanos) {
       return writersTurn != null && nowNanos - writersTurn.fromNanos < writersTurn.lengthNanos;
@@ -149,20 +120,15 @@ public final class WritePauses {
             loop.execute(goOn);
           }
         };
-    long position = write.anyKey().position();
-    gatesAt(position, stage)
+    gates
+        .getOrDefault(new Place(write.anyKey().position(), stage), Map.of())
         .forEach((keys, gate) -> {
-          if (!gate.isWritersTurn(loop.clock().nanos()) && touches(write, keys)) {
+          if (!gate.isWritersTurn(loop.clock().nanos())
+              && write.changes().stream().map(Change::key).anyMatch(keys)) {
             closedGates[0]++;
-            waitAt(gate, new Place(position, stage), loop, pass);
+            waitAt(gate, stage, loop, pass);
           }
         });
-    if (stage == Stage.ARRIVED) {
-      for (Stage each : Stage.values()) {
-        gatesAt(position, each)
-            .forEach((keys, gate) -> gate.arrivals += touches(write, keys) ? 1 : 0);
-      }
-    }
     waits += closedGates[0] > 0 ? 1 : 0;
     return closedGates[0] > 0;
   }
@@ -172,24 +138,13 @@ public final class WritePauses {
     return waits;
   }
 
-  private Map<Predicate<Key>, Gate> gatesAt(long position, Stage stage) {
-    return gates.getOrDefault(new Place(position, stage), Map.of());
-  }
-
-  private static boolean touches(Transaction write, Predicate<Key> keys) {
-    return write.changes().stream().map(Change::key).anyMatch(keys);
-  }
-
-  private void waitAt(Gate gate, Place place, Loop loop, Runnable pass) {
+  private void waitAt(Gate gate, Stage stage, Loop loop, Runnable pass) {
     long sinceNanos = loop.clock().nanos();
     if (gate.held.isEmpty()) {
       gate.awaited = gate.pauses;
       gate.lastAwaited = lastNumber;
-      gate.arrivals = 0;
-      int openings = gate.openings;
-      loop.execute(() -> reviewLater(gate, openings, place.position(), loop));
     }
-    if (gate.held.isEmpty() && place.stage() == Stage.READY_FOR_STORAGE) {
+    if (gate.held.isEmpty() && stage == Stage.READY_FOR_STORAGE) {
       gate.held.add(() -> {
         long nowNanos = loop.clock().nanos();
         gate.writersTurn = new Turn(nowNanos, Math.min(nowNanos - sinceNanos, TERM.toNanos()));
@@ -198,40 +153,14 @@ public final class WritePauses {
     gate.held.add(pass);
   }
 
-  private void reviewLater(Gate gate, int openings, long position, Loop loop) {
-    loop.schedule(TERM, () -> review(gate, openings, position, loop));
-  }
-
-  private synchronized void review(Gate gate, int openings, long position, Loop loop) {
-    if (gate.openings != openings) {
-      return;
-    } else if (gate.arrivals < BUSY_WRITES || isInsistedOn(position)) {
-      reviewLater(gate, openings, position, loop);
-      return;
-    }
-    gate.open();
-    for (Gate later : gatesAt(position, Stage.READY_FOR_STORAGE).values()) {
-      later.open();
-      later.writersTurn = new Turn(loop.clock().nanos(), TERM.toNanos());
-    }
-  }
-
-  private boolean isInsistedOn(long position) {
-    return Stream.of(Stage.values())
-        .flatMap(stage -> gatesAt(position, stage).values().stream())
-        .anyMatch(gate -> gate.insisting > 0);
-  }
-
   /** The caller must {@link #end} it, once, within its term. */
   public synchronized void begin(Pause pause) {
     pause.number = ++lastNumber;
     for (long position : pause.positions) {
-      Gate gate =
-          gates
-              .computeIfAbsent(new Place(position, pause.stage), _ -> new LinkedHashMap<>())
-              .computeIfAbsent(pause.keys, _ -> new Gate());
-      gate.pauses++;
-      gate.insisting += pause.insists ? 1 : 0;
+      gates
+          .computeIfAbsent(new Place(position, pause.stage), _ -> new LinkedHashMap<>())
+          .computeIfAbsent(pause.keys, _ -> new Gate())
+          .pauses++;
     }
     any = !gates.isEmpty();
   }
@@ -242,9 +171,9 @@ public final class WritePauses {
       Map<Predicate<Key>, Gate> here = Objects.requireNonNull(gates.get(place));
       Gate gate = Objects.requireNonNull(here.get(pause.keys));
       if (pause.number <= gate.lastAwaited && --gate.awaited == 0) {
-        gate.open();
+        gate.held.forEach(Runnable::run);
+        gate.held.clear();
       }
-      gate.insisting -= pause.insists ? 1 : 0;
       if (--gate.pauses == 0) {
         here.remove(pause.keys);
       }

@@ -23,9 +23,6 @@ final class ClientPauses {
   /** Each reader's pauses, with the timers that end them. Those may fire in any order. */
   private final Map<Long, Map<WritePauses.Pause, Timer>> byReader = new HashMap<>();
 
-  /** How often each of those readers has asked. */
-  private final Map<Long, Integer> requests = new HashMap<>();
-
   private int positions;
 
   ClientPauses(WritePauses pauses, Loop loop) {
@@ -35,12 +32,10 @@ final class ClientPauses {
 
   void pause(Request.Pause request, Predicate<Key> keys) {
     long reader = request.reader();
-    int count = requests.getOrDefault(reader, 0) + 1;
     WritePauses.Pause pause =
-        new WritePauses.Pause(request.positions(), request.termMillis(), count, keys);
+        new WritePauses.Pause(request.positions(), request.termMillis(), keys);
     if (pause.size() > 0 && positions + pause.size() <= MAX_POSITIONS) {
       positions += pause.size();
-      requests.put(reader, count);
       pauses.begin(pause);
       Timer expiry = loop.schedule(pause.term(), () -> end(reader, pause));
       byReader.computeIfAbsent(reader, _ -> new LinkedHashMap<>()).put(pause, expiry);
@@ -61,7 +56,6 @@ final class ClientPauses {
     Objects.requireNonNull(open.remove(pause)).cancel();
     if (open.isEmpty()) {
       byReader.remove(reader);
-      requests.remove(reader);
     }
     positions -= pause.size();
     pauses.end(pause);

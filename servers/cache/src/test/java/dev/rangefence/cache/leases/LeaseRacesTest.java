@@ -67,7 +67,7 @@ final class LeaseRacesTest {
       WritePauses pauses = Races.shared(new WritePauses());
       Transaction put = Transaction.of(Key.of("k"), null);
       WritePauses.Pause pause =
-          new WritePauses.Pause(new long[] {put.anyKey().position()}, 0, 1, Peer.ALL_KEYS);
+          new WritePauses.Pause(new long[] {put.anyKey().position()}, 0, Peer.ALL_KEYS);
       Races.HeldLoop loop = new Races.HeldLoop();
       int[] runs = {0};
       pauses.begin(pause);
