@@ -29,16 +29,18 @@ The tester's script has 200 clients, 1,000 queries a second, round trips of 2 to
 |---|---|---|---|
 | 0.5.0 | 755; 2,596 | 166 | Not kept |
 | The client's rule, as shipped | 66; 128 | 408 | 0 |
-@@MORE@@| That and the server's bound, before any key was spared | 66; 435 and 70; 414 | 175 and 126 | 2 and 6 |
+| The same again | 66; 437 | 122 | 0 |
+| The same, while another test shared the cores | 74; 1,137 | 3,361 | 3 |
+| That and the server's bound, before any key was spared | 66; 435 and 70; 414 | 175 and 126 | 2 and 6 |
 | That and the server's bound | 71; 306 and 81; 408 | 128 and 130 | 2 and 18 |
 | The server's bound alone, with clients of 0.5.0 | 284; 852 | 180 | 387 |
 | The same, but a reader's third request is not cut short | 326; 1,731 | 155 | 406 |
 
-The target was a p99 within three times the calm one. @@VERDICT@@
-A single pause of 400 ms holds 160 of the 10,000 writes, and so sets the p99 by itself. The runs differ mostly in whether one came. We infer that these are queries which also name one of the few other keys that are written several times a second.
-For the same reason, these runs cannot show that sparing gains anything. In the simulation the hot key then has under a quarter of the paused positions.
+The target was a p99 within three times the calm one. The median is back at its calm value in every run, but **the p99 missed that in three of the six undisturbed runs of the client's rule**, at 3.1 to 3.6 times.
+A single pause of 400 ms holds 160 of the 10,000 writes, and so sets the p99 by itself. We infer that such pauses come from queries which also name one of the few other keys that are written several times a second.
+The 437 ms came with no pause at all, and we did not trace it. A recall at the slow server, as a repeater, would fit. With so much noise, these runs cannot show that sparing gains anything. In the simulation the hot key then has under a quarter of the paused positions.
 
-The queries' own p99 was 1.5 to 1.8 s in every variant. One query of 25,000 timed out in the first run as shipped.
+The queries' own p99 was 1.5 to 2.2 s. In each of the three runs as shipped, one or two of 25,000 timed out, and none did in the others.
 
 ## A tighter bound at the server
 
@@ -61,14 +63,14 @@ A server cannot tell a needless pause from a needed one. Only the client can.
 |---|---|
 | Pause once any two keys have changed, or in round 5 | The tester's patch, with a p99 of 668 to 1,271 ms. One write of any other key pauses the hot one |
 | Give writers a turn as long as their wait, at both gates | It bounds the share of time, but a write still waits 1.6 s. It also lowers the chance that several keys are still at once |
-| Open a gate at 64 writes, with no least time | 160 ms for this key, which would meet the target. But a reader whose round trip is longer than that would never see two such keys still, and a tag under a bulk load could not be paused at all |
 | Find the busiest key by the distance between its versions | Versions count a whole range's writes, and jump at every move |
 
 We first counted changes to find the key to spare. A read sees each key change once a round at most, so slow reads always found a tie.
 
 ## Cost
 
-A read of two keys that both change all the time can take one more round, and two more if it is slow.@@COST@@
+A read of two keys that both change all the time can take one more round, and two more if it is slow. With three keys of 200 writes a second and a round trip of 450 ms, a read took 3.1 s where it had taken 2.2, and 3 of 12 timed out where none of 23 had. A read of them in three steps at 200 ms took 2.8 s, against 1.7.
+We kept the rule, since the old one let any slow server stop the hot key's writes.
 No message or format changed. No answer rests on a pause, so there is no model.
 
 ## Tests
