@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that is behind loses ranges, but not its lease (L14). */
 class PaceTest {
@@ -144,6 +145,20 @@ class PaceTest {
 
     assertThat(ranges()).isLessThan(SHARE / 2);
     assertThat(cluster.ownerAt(POSITION)).isEqualTo(slow);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a range's load counts operations, and not bytes", withExceptions = AssertionError.class)
+  void aKeyThatSwampsAnyServerWithFewOperationsCostsOnlyOneServerItsRanges() {
+    for (int second = 0; second < 40; second++) {
+      Owner owner = cluster.ownerAt(POSITION);
+      cluster.owners.values().forEach(each -> each.lag = each.equals(owner) ? LATE : Duration.ZERO);
+      cluster.runFor(seconds(1));
+    }
+
+    assertThat(cluster.owners.values())
+        .filteredOn(each -> cluster.statusOf(each).ranges() < SHARE * 3 / 4)
+        .hasSizeLessThanOrEqualTo(1);
   }
 
   @Test

@@ -133,6 +133,32 @@ class RestartTest {
   }
 
   @Test
+  void aFurtherDeathDoesNotProlongTheWait() {
+    kill(names.subList(0, 4));
+    cluster.runFor(seconds(4));
+    bringBack(names.subList(0, 1), 8);
+    kill(names.subList(4, SERVERS));
+
+    cluster.runFor(seconds(9));
+
+    assertThat(cluster.status().unsettledRanges()).isZero();
+  }
+
+  @Test
+  void aNewLeaderDoesNotAwaitServersThatLeftLongAgo() {
+    List<String> leaving = names.subList(3, SERVERS);
+    leaving.forEach(name -> cluster.await(cluster.owners.get(name).agent.leave()));
+    kill(leaving);
+    cluster.runFor(seconds(65));
+
+    kill(names.subList(0, 1));
+    restartControllers();
+    bringBack(names.subList(0, 1), 8);
+
+    assertThat(cluster.status().unsettledRanges()).isZero();
+  }
+
+  @Test
   void serversThatTrickleInAreAwaitedForFifteenSecondsInAll() {
     kill(names);
     bringBack(names.subList(0, 4), 4.5);

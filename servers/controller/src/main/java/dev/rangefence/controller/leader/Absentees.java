@@ -1,6 +1,8 @@
 package dev.rangefence.controller.leader;
 
+import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.core.link.ClusterVersion;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class Absentees {
   private static final Duration MEMORY = Duration.ofMinutes(1);
 
   private final LeaderTerm leaderTerm;
+  private final ControllerState state;
   private final Leases leases;
 
   /** How many servers the cluster has lately had, and when it last had as many or missed some. */
@@ -41,8 +44,14 @@ final class Absentees {
 
   private @Nullable Long waitBeganNanos;
 
+  /** Since when ranges have been kept from servers that could take them, over all waits. */
+  private @Nullable Long keptSinceNanos;
+
+  private boolean forgetting;
+
   Absentees(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
     this.leaderTerm = leaderTerm;
+    this.state = state;
     this.leases = leases;
     long names = leases.all().stream().map(ServerRecord::name).distinct().count();
     long sinceMillis = leaderTerm.loop().clock().wallMillis() - MEMORY.toMillis();
@@ -66,12 +75,28 @@ final class Absentees {
       fewestPresent = present;
       waitBeganNanos = null; // The wait counts from the last loss.
     }
+    if (!anyVacant || present == 0) {
+      keptSinceNanos = null;
+    }
     if (present >= usual
         || (whole && (usualNanos == null || leaderTerm.passed(MEMORY, usualNanos)))) {
       usual = present;
     }
     if (present == usual || (!whole && usualNanos != null)) {
       usualNanos = leaderTerm.nanos();
+    }
+    if (whole && present == usual) {
+      forgetDepartures();
+    }
+  }
+
+  /** Or the next leader would expect those servers, however long ago they left. */
+  private void forgetDepartures() {
+    if (!forgetting
+        && state.notes().departures() > 0
+        && state.version().isAtLeast(ClusterVersion.V0_6)) {
+      forgetting = true;
+      leaderTerm.commit(new Command.ForgetDepartures()).thenRun(() -> forgetting = false);
     }
   }
 
@@ -93,8 +118,13 @@ final class Absentees {
       }
       waitBeganNanos = leaderTerm.nanos();
     }
+    if (keptSinceNanos == null) {
+      keptSinceNanos = waitBeganNanos;
+    }
     Duration wait =
         leases.newestId() > lastLeaseWhenWhole ? WAIT_FOR_THE_OTHERS : WAIT_FOR_THE_FIRST;
-    return 4 * heirs < 3 * usual && !leaderTerm.passed(wait, waitBeganNanos);
+    return 4 * heirs < 3 * usual
+        && !leaderTerm.passed(wait, waitBeganNanos)
+        && !leaderTerm.passed(WAIT_FOR_THE_OTHERS, keptSinceNanos);
   }
 }

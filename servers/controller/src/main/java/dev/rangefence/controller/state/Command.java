@@ -151,6 +151,10 @@ public sealed interface Command {
   @Tag(33)
   record SetDrained(List<DrainedProcess> processes) implements Command {}
 
+  /** The servers that have stopped are no longer expected back (L13). It needs version 0.6. */
+  @Tag(65)
+  record ForgetDepartures() implements Command {}
+
   /** The keys under {@code sql/} are those of fronted tables, for good (F10). */
   @Tag(70)
   record ReserveFronted() implements Command {}

@@ -351,6 +351,7 @@ public final class ControllerState {
         drainedProcesses.clear();
         drainedProcesses.addAll(processes);
       }
+      case Command.ForgetDepartures _ -> notes.forgetDepartures();
       case Command.SetClosed(boolean on) -> closed = on;
       case Command.ReserveFronted _ -> {
         fronts = true;

@@ -42,6 +42,10 @@ public final class ServerNotes {
     return departures;
   }
 
+  void forgetDepartures() {
+    departures = 0;
+  }
+
   /** Counts the leases that one command has begun and ended. */
   public void countDepartures(Effects effects) {
     int retired = effects.ended.size() - effects.expired.size();
