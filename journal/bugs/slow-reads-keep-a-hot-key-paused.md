@@ -16,7 +16,8 @@ So every slow query paused the hot key for nothing. Those queries overlapped, an
 **The client asks only where it helps** (`Churn`). Rounds and elapsed time no longer decide.
 
 - Pauses begin once the keys beside the busiest have changed twice in all. A change of an answer that was itself young counts double, so two hot keys are still paused in the third round.
-- The key with the youngest answer is spared until the others have changed four times.
+- An answer that takes over 400 ms counts as a change if it is young, unless it is a deputy's or a miss.
+- If only two keys have changed, the one with the youngest answer is spared until the other has changed four times.
 - A read in steps pauses from its third run. Its second run reads the first one's keys together, so a pause there was nearly always in vain.
 
 The server is unchanged. It holds a write for one term at each of its two gates, whatever the client. [A tighter bound](#a-tighter-bound-at-the-server) starved readers, so clients of 0.5.0 cause this bug until they are upgraded.
@@ -28,7 +29,8 @@ The tester's script has 200 clients, 1,000 queries a second, round trips of 2 to
 | Build | Hot writes, p50 and p99 in ms | Calm p99 | Paused writes a second |
 |---|---|---|---|
 | 0.5.0 | 755; 2,596 | 166 | Not kept |
-| The client's rule, as shipped | 66; 128 | 408 | 0 |
+| **As shipped** | **59; 295** | **113** | 2 |
+| The client's rule, before slow young answers counted | 66; 128 | 408 | 0 |
 | The same again | 66; 437 | 122 | 0 |
 | The same, while another test shared the cores | 74; 1,137 | 3,361 | 3 |
 | That and the server's bound, before any key was spared | 66; 435 and 70; 414 | 175 and 126 | 2 and 6 |
@@ -36,11 +38,11 @@ The tester's script has 200 clients, 1,000 queries a second, round trips of 2 to
 | The server's bound alone, with clients of 0.5.0 | 284; 852 | 180 | 387 |
 | The same, but a reader's third request is not cut short | 326; 1,731 | 155 | 406 |
 
-The target was a p99 within three times the calm one. The median is back at its calm value in every run, but **the p99 missed that in three of the six undisturbed runs of the client's rule**, at 3.1 to 3.6 times.
+The target was a p99 within three times the calm one. The median is back at its calm value in every run, but **the p99 missed that in three of the seven undisturbed runs of the client's rule**, at 3.1 to 3.6 times. The one run of its last form had 2.6.
 A single pause of 400 ms holds 160 of the 10,000 writes, and so sets the p99 by itself. We infer that such pauses come from queries which also name one of the few other keys that are written several times a second.
 The 437 ms came with no pause at all, and we did not trace it. A recall at the slow server, as a repeater, would fit. With so much noise, these runs cannot show that sparing gains anything. In the simulation the hot key then has under a quarter of the paused positions.
 
-The queries' own p99 was 1.5 to 2.2 s. In each of the three runs as shipped, one or two of 25,000 timed out, and none did in the others.
+The queries' own p99 was 1.5 to 2.2 s. In each of the three runs before slow young answers counted, one or two of 25,000 timed out, and none did in the others.
 
 ## A tighter bound at the server
 
@@ -69,10 +71,18 @@ We first counted changes to find the key to spare. A read sees each key change o
 
 ## Cost
 
-A read of two keys that both change all the time can take one more round, and two more if it is slow. With three keys of 200 writes a second and a round trip of 450 ms, a read took 3.1 s where it had taken 2.2, and 3 of 12 timed out where none of 23 had. A read of them in three steps at 200 ms took 2.8 s, against 1.7.
-We kept the rule, since the old one let any slow server stop the hot key's writes.
+A read of two keys that both change all the time can take one more round. The same test found that our first rule cost distant readers more, since they had always paused in their second round.
+Counting slow young answers mended most of that, and sparing a key only among two mended more. Each cell has the median, and the reads that timed out.
+
+| Read, and its round trip | 0.5.0 | The first rule | With young answers | As shipped |
+|---|---|---|---|---|
+| `MGET` of 12 keys with 5 writes a second each, 450 ms | 1.4 s; 5 of 30 | 37 of 42 | 1.4 s; 6 of 30 | 1.4 s; 4 of 39 |
+| Three keys with 200 writes a second each, 450 ms | 2.0 s; 0 of 20 | 3.1 s; 3 of 12 | 3.1 s; 4 of 14 | 2.2 s; 3 of 23 |
+| Those in three steps, 200 ms | 1.7 s; 0 of 23 | 2.8 s; 0 of 15 | 2.7 s; 0 of 18 | 2.5 s; 0 of 22 |
+
+So the second row is still worse than in 0.5.0, and we have not traced why. We kept the rule, since the old one let any slow server stop the hot key's writes.
 No message or format changed. No answer rests on a pause, so there is no model.
 
 ## Tests
 
-`SnapshotStoriesTest` has `slowReadsPauseNothingForOneHotKeyAndAnotherThatChangesOnce` and `ofTwoKeysThatKeepChangingAReadPausesTheOneWithFewerWrites`. Both fail on 0.5.0. `WritePausesTest.aReaderGetsItsWholeTermHoweverManyWritesWait` keeps the tighter bound out.
+`SnapshotStoriesTest` has `slowReadsPauseNothingForOneHotKeyAndAnotherThatChangesOnce` and `ofTwoKeysThatKeepChangingAReadPausesTheOneWithFewerWrites`. Both fail on 0.5.0. `aSlowReadOfManyKeysThatWereJustWrittenPausesThemInItsSecondRound` fails with the first rule. `WritePausesTest.aReaderGetsItsWholeTermHoweverManyWritesWait` keeps the tighter bound out.

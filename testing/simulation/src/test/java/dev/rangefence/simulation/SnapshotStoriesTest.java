@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -480,6 +481,27 @@ class SnapshotStoriesTest {
     }
 
     assertThat(pauses).isEmpty();
+  }
+
+  @Test
+  void aSlowReadOfManyKeysThatWereJustWrittenPausesThemInItsSecondRound() {
+    List<Key> keys = IntStream.range(0, 12).mapToObj(i -> Key.of("{group}" + i)).toList();
+    List<Key> all = Stream.concat(keys.stream(), Stream.of(SECRET)).toList();
+    world.wires().delay("*", "reader", ofMillis(800));
+    for (int i = 0; i < 10; i++) {
+      world.await(reader.getAllAsync(all)); // Until the reader expects slow answers.
+    }
+    world.wires().endDelays();
+    List<Request.Pause> pauses = watchPauses();
+
+    world.wires().hold("reader", "*");
+    CompletableFuture<?> read = reader.getAllAsync(all);
+    all.forEach(key -> put(key, "new"));
+    world.runFor(ofMillis(450));
+    world.wires().heal();
+    soon(read);
+
+    assertThat(pauses).isNotEmpty();
   }
 
   @Test

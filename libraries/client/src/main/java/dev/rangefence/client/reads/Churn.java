@@ -8,8 +8,8 @@ import java.util.Map;
  *
  * <p>One key that changes all the time needs none, since the others only have to reach past its
  * arrival ({@link Spans}). Nor does a single change of a second key. So pauses are due once the keys
- * beside the busiest have changed twice, and even then the busiest is spared, unless the others go
- * on changing.
+ * beside the busiest have changed twice, and even then the busiest is spared, unless there are
+ * several others or the one goes on changing.
  */
 final class Churn {
   static final int NO_SLOT = -1;
@@ -51,6 +51,6 @@ final class Churn {
   /** The slot whose writes may go on, or {@link #NO_SLOT}. */
   int spared() {
     int ofOthers = all - changesBySlot.getOrDefault(youngestSlot, 0);
-    return ofOthers < CHANGES_THAT_SPARE_NONE ? youngestSlot : NO_SLOT;
+    return changesBySlot.size() <= 2 && ofOthers < CHANGES_THAT_SPARE_NONE ? youngestSlot : NO_SLOT;
   }
 }

@@ -36,6 +36,10 @@ public final class PauseRequests {
     this.read = read;
   }
 
+  static boolean isSlow(long tookNanos) {
+    return tookNanos > SLOW_NANOS;
+  }
+
   /** For a read whose choice of keys keeps changing, which one key can cause. From any thread. */
   public void turnOn() {
     sparesNone = true;
@@ -63,7 +67,7 @@ public final class PauseRequests {
     }
     Map<Connection, Set<Long>> byOwner = new LinkedHashMap<>();
     Map<Connection, Set<Long>> byDeputy = new LinkedHashMap<>();
-    boolean slow = reads.clock().nanos() - startNanos > SLOW_NANOS;
+    boolean slow = isSlow(reads.clock().nanos() - startNanos);
     Churn churn = set.churn();
     int spared = sparesNone || churn == null ? Churn.NO_SLOT : churn.spared();
     for (int slot = 0; slot < set.size(); slot++) {

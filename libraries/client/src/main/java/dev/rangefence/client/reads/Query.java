@@ -8,6 +8,7 @@ import dev.rangefence.client.links.Connection;
 import dev.rangefence.client.operations.Failure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.protocol.Trace;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -222,11 +223,29 @@ public final class Query<T> extends AdmittedRead<T> {
     int heldBytes = set.value(slot).length();
     latestFrom = Math.max(latestFrom, fromNanos - startNanos);
     record(slot, version, value, fromNanos, call.trueUntilNanos(), group);
-    Churn churn = set.churn();
-    if (churn != null && !(call instanceof KeysCall keys && keys.isToDeputy())) {
-      churn.noteAge(slot, call.repliedNanos - fromNanos);
+    if (set.churn() != null || PauseRequests.isSlow(call.repliedNanos - startNanos)) {
+      noteAge(slot, fromNanos, call);
     }
     answered(slot, (long) set.value(slot).length() - heldBytes, call);
+  }
+
+  /**
+   * A slow read cannot afford a round only to see its keys change, so it takes a young answer for a
+   * change. That of a deputy or a miss is young without one.
+   */
+  private void noteAge(int slot, long fromNanos, Call call) {
+    if (call instanceof KeysCall keys && keys.isToDeputy()) {
+      return;
+    }
+    if (round == 1
+        && fromNanos - call.trueUntilNanos() > 0
+        && Trace.waitedFor(call.trace) != Trace.Wait.MISS) {
+      set.noteChange(slot, false);
+    }
+    Churn churn = set.churn();
+    if (churn != null) {
+      churn.noteAge(slot, call.repliedNanos - fromNanos);
+    }
   }
 
   /** Takes a copy that was found leased after the reply to {@code call} had arrived. */

@@ -280,9 +280,13 @@ public final class ReadSet {
     Timed before = timed(slot);
     quietKeyChanged |= isQuiet(slot) && from > -QUIET_NANOS;
     if (from > before.until()) {
-      churn = churn == null ? new Churn() : churn;
-      churn.noteChange(slot, before.from() > before.until());
+      noteChange(slot, before.from() > before.until());
     }
+  }
+
+  void noteChange(int slot, boolean wasYoung) {
+    churn = churn == null ? new Churn() : churn;
+    churn.noteChange(slot, wasYoung);
   }
 
   private void hold(int slot, Payload value) {
