@@ -30,4 +30,5 @@ After a restore or a new `create`, every cache server, gateway and application m
 ## The tests that changed
 
 The scenario `recreated` and the simulation's `DiskDisasters` required that old processes work again by themselves. They now let them run on beside the new cluster under the same checks, and then restart them. The scenario also requires that each old client fails and says to restart it.
+Its first run showed that a busy client said only that the servers were shedding load: its failing reads had filled its own queues. Such a failure now names the other cluster.
 One planted bug, that any successor is followed, became a handshake that ignores ids. The other, that none is followed, is now the rule.

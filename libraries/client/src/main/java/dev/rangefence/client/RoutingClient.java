@@ -111,6 +111,7 @@ final class RoutingClient implements RangefenceClient, Sublessor.Holder {
     this.router =
         new Router(
             settings.seeds(), network, loop, ticker, retries, this::recall, copies.leaseAccount());
+    operations.explainOverloadBy(router::displacement);
     this.detours = new Detours(network, loop, router, retries, ticker);
     this.reads =
         new Reads(loop, router, retries, copies, counters, new PageAsks(settings.pageSecret()));

@@ -1,5 +1,7 @@
 package dev.rangefence.client.operations;
 
+import java.util.function.Supplier;
+import java.util.Optional;
 import dev.rangefence.client.Reason;
 import dev.rangefence.core.internal.StackRoom;
 import dev.rangefence.core.time.Loop;
@@ -43,6 +45,8 @@ public final class OpenOperations {
   private int startsLeft = STARTS_PER_TURN;
   private volatile boolean closed;
 
+  Supplier<Optional<Failure>> displacement = Optional::empty;
+
   /** A list through the operations themselves, which lets go of each as soon as it ends. */
   private @Nullable Operation<?> newest;
 
@@ -53,6 +57,11 @@ public final class OpenOperations {
     this.ticker = ticker;
     this.watchdog =
         new Watchdog(loop, this::anyOpen, this::hasNoMoreToEnd, this::endOverdueFromOutside);
+  }
+
+  /** Call it before any operation starts. {@code why} says if another cluster has the addresses. */
+  public void explainOverloadBy(Supplier<Optional<Failure>> why) {
+    displacement = why;
   }
 
   /** Any thread may call this. */

@@ -47,7 +47,7 @@ public abstract class Operation<T extends @Nullable Object> {
       fail(LATE);
     } else {
       Reason reason = wasHeldUpByOverload() ? Reason.OVERLOADED : obstacle.reason();
-      fail(new Failure(reason, LATE.detail() + ": " + obstacle.detail()));
+      fail(explained(new Failure(reason, LATE.detail() + ": " + obstacle.detail())));
     }
   }
 
@@ -63,7 +63,15 @@ public abstract class Operation<T extends @Nullable Object> {
 
   /** Ends with no answer from the cluster. */
   public void fail(Failure failure) {
-    failWith(failure.toReadException());
+    failWith(explained(failure).toReadException());
+  }
+
+  /** A busy client whose cluster is gone fills its own queues, which must not hide the cause. */
+  private Failure explained(Failure failure) {
+    OpenOperations open = owner;
+    return open != null && failure.reason() == Reason.OVERLOADED
+        ? open.displacement.get().orElse(failure)
+        : failure;
   }
 
   public final void failWith(Throwable thrown) {

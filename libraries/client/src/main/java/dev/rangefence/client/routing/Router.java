@@ -223,10 +223,15 @@ public final class Router implements ConnectionListener {
     return problem != null && problem.reason() == Reason.DENIED;
   }
 
+  /** Says so if the client's addresses lead to another cluster than its own. */
+  public Optional<Failure> displacement() {
+    return cluster.trouble().map(why -> new Failure(Reason.DENIED, why));
+  }
+
   private Failure whyNoRoute(@Nullable Connection owner) {
-    Optional<String> strangers = cluster.trouble();
+    Optional<Failure> strangers = displacement();
     if (strangers.isPresent()) {
-      return new Failure(Reason.DENIED, strangers.get());
+      return strangers.get();
     }
     Optional<String> vacancy = cluster.vacancy();
     if (vacancy.isPresent()) {

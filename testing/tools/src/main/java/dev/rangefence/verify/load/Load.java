@@ -104,9 +104,9 @@ public final class Load implements AutoCloseable {
 
   /** Replaces its own clients by new ones, as a restart of the applications would. */
   public void restartClients() {
-    for (int i = 0; i < traffic.clients(); i++) {
-      clients.set(i, connect.apply(i)).client().close();
-    }
+    List<RecordedClient> former =
+        IntStream.range(0, traffic.clients()).mapToObj(i -> clients.set(i, connect.apply(i))).toList();
+    former.parallelStream().forEach(old -> old.client().close()); // Each waits for its writes.
   }
 
   /** Gives {@code client} its share of the traffic from now on, and closes it in the end. */
