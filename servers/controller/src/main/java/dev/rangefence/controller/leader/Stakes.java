@@ -72,6 +72,8 @@ final class Stakes implements GuardInstaller.Listener {
 
   /** Yields the new stakes' token as soon as it is issued. */
   CompletableFuture<Token> renew() {
+    // Older controllers would take the very next token for their own, which a move had borrowed.
+    leaderTerm.commit(new Command.TakeFloor());
     return leaderTerm
         .commit(new Command.TakeFloor())
         .thenApply(floor -> {
