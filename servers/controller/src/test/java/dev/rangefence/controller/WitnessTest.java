@@ -1,5 +1,11 @@
 package dev.rangefence.controller;
 
+import dev.rangefence.store.Write;
+import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.controller.leader.Charter;
 import dev.rangefence.core.Address;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,12 +95,19 @@ class WitnessTest extends Story {
   @Test
   void theyWaitForAnOperatorIfOtherControllersHaveUsedStorageSince() {
     long copy = cluster.group().end().index();
-    Address other = SimWorld.addressOf("controller-4");
-    cluster.startController("controller-4");
-    cluster.await(cluster.admin.addController(other));
-    cluster.runFor(seconds(1));
-    cluster.crashController("controller-4");
-    cluster.controllers.remove("controller-4");
+    cluster.await(cluster.admin.move(POSITION, b.name()));
+    Key key = Charter.COPIES.getFirst();
+    Charter theirs =
+        new Charter(
+            cluster.await(cluster.admin.takeFloor()),
+            List.of(SimWorld.addressOf("controller-4")),
+            List.of());
+    Write write =
+        Write.of(
+            key,
+            Version.of(cluster.storage.guard(key.position()), Version.MAX_SEQUENCE),
+            Bytes.wrap(Codec.of(Charter.class).encode(theirs)));
+    cluster.await(a.process.call(() -> cluster.wires.get(a.name()).write(write)));
     Token guard = cluster.storage.guard(POSITION);
     restore(copy);
     cluster.crashController("controller-1");
