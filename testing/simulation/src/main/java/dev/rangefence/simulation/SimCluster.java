@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.cache.ClusterMember;
+import dev.rangefence.cache.peers.ChannelMessage;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.controller.Controller;
 import dev.rangefence.controller.ControllerSettings;
@@ -120,6 +121,7 @@ final class SimCluster {
     this.fronted = fronted;
     RandomGenerator random = world.random();
     this.world = world;
+    world.wires().lookInside(ChannelMessage.Pass.class, ChannelMessage.Pass::message);
     this.disk = disk;
     this.tally = tally;
     storage = names("storage", random.nextInt(3, 5));
@@ -139,16 +141,16 @@ final class SimCluster {
     echoChance = shape == null && random.nextBoolean() ? 0.2 : 0;
     Stream.of(controllers, storage, caches).flatMap(List::stream).forEach(this::start);
     if (founded) {
-      create(null);
+      create();
     }
   }
 
   /** Runs an operator's command that founds the cluster, however long the nodes take (I8). */
-  void create(@Nullable ClusterId origin) {
+  void create() {
     SimProcess founder = world.process("founder", Role.CLIENT);
     new AdminClient(founder, founder.loop(), controllerAddresses())
         .withTimeout(Duration.ofHours(1))
-        .create(false, origin);
+        .create(false);
   }
 
   private static ControllerSettings drawControllerSettings(RandomGenerator random) {

@@ -6,6 +6,7 @@ import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Certified;
 import dev.rangefence.net.internal.Pem;
 import dev.rangefence.net.internal.Tls;
+import dev.rangefence.net.internal.UsersFence;
 import dev.rangefence.node.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,9 @@ public record TlsFolder(Path path) {
     require("a " + role.label() + " node", authority(), certificate(), key(), users());
     checkCertificate(role);
     try {
-      return Tls.forNode(authority(), certificate(), key(), new FileAccounts(users()));
+      UsersFence fence = new UsersFence();
+      return Tls.forNode(
+          authority(), certificate(), key(), new FileAccounts(users(), fence), fence);
     } catch (IOException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -82,9 +85,15 @@ public record TlsFolder(Path path) {
   private void require(String whose, Path... files) {
     for (Path file : files) {
       if (!Files.isReadable(file)) {
-        throw new IllegalArgumentException(
-            "cannot read " + file + ": name the folder that was made for " + whose);
+        throw new IllegalArgumentException(whyUnreadable(file, whose));
       }
     }
+  }
+
+  /** Inside a folder that is closed to this user, {@code notExists} is false too. */
+  String whyUnreadable(Path file, String whose) {
+    return Files.notExists(file) || Files.isRegularFile(path)
+        ? "cannot read " + file + ": name the folder that was made for " + whose
+        : "this user may not read " + file + ": check the owner and mode of it and of its folder";
   }
 }
