@@ -58,7 +58,7 @@ final class KeylessGroups {
         if (lead != null && lead.tablets().strays(id, plan.directory).isEmpty()) {
           leader.decide(plan.toggleSuspicion(id));
         }
-      } else if (witnessed.contains(id) && isKeyless(id)) {
+      } else if (witnessed.contains(id) && isKeyless(id) && reports.hasHeardForARound()) {
         leader.decide(plan.toggleSuspicion(id));
       } else if (isKeyless(id)) {
         reports.holders().getOrDefault(id, List.of()).stream()
