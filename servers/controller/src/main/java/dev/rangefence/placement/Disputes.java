@@ -199,8 +199,9 @@ final class Disputes {
           new StorageAdminException(
               StorageAdminException.Kind.REFUSED,
               "the controllers' own groups are of both histories, or do not answer for every key,"
-                  + " so nothing was changed. Start or restart all their nodes. Relabel the"
-                  + " disks that you keep if that does not help, as \"Two histories\" in deployment.md says"));
+                  + " so nothing was changed. Start or restart all their nodes. Relabel the disks"
+                  + " that you keep if that does not help, as \"Two histories\" in deployment.md"
+                  + " says"));
     }
     List<CompletableFuture<Void>> steps = new ArrayList<>();
     for (Fate fate : dispute.groups()) {

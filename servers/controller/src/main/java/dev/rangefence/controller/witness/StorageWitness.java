@@ -1,11 +1,11 @@
 package dev.rangefence.controller.witness;
 
-import dev.rangefence.controller.leader.Charter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.controller.leader.Charter;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
