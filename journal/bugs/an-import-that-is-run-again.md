@@ -95,10 +95,12 @@ An independent test ran one import twice, with a revocation in between. Both fla
 | **Refuse the second run of the same lines** | Chosen. The first leaves a hidden mark before it writes, and so does the load that founds a cluster |
 | Keep the mark in an ordinary key | It would survive a restore, but show in every export |
 
-The mark is named by a sum of the entries' hashes, so order, spacing, gzip and a pipe make no difference. It is created on condition that it is absent, so of two runs at once only one writes.
+We first made one mark for a whole file, named by the sum of its entries' hashes. An independent test got past that twice: it joined two founding files into one, and it lost the storage group that had the mark, which undid 76 revocations in the other groups.
+Now the 64 lines with the lowest hashes each get a mark, at a position of its own. Order, spacing, gzip, joining and a changed line make no difference, and a refusal always has a line that really was imported before. A mark for every line would be exact, but doubles the writes and keeps a key for each for ever.
+Marks are created on condition that they are absent, so of two runs at once at most one writes.
 
-**Cost.** A job that imports an unchanged file on purpose needs `--again`. So does any import of lines with no version through a cache server of 0.5.0. A pipe is always copied first. A load hashes each entry once more, which was not timed.
+**Cost.** A job that imports the same lines on purpose needs `--again`. So does any import of lines with no version through a cache server of 0.5.0. A pipe is always copied first. Each import leaves up to 64 empty keys. A load hashes each entry once more, which was not timed.
 
-**Left.** A file that differs in one line is a new one, and its lines are written as asked. A restored cluster has no marks.
+**Left.** A file that shares only a few lines with an earlier, large one can pass. Earlier releases left no marks, and a restored cluster has none.
 
 **Tests.** `OvertakenImportIT.aSecondRunIsRefusedInAnyOrderAndByAnyWayUnlessItIsMeant`, `ofTwoRunsAtOnceOnlyOneWrites` and `ifAbsentUndoesNoDelete`, which replaces the marked test.

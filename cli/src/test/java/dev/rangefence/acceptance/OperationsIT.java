@@ -131,13 +131,13 @@ class OperationsIT {
     cli.run("import", exported, "--overwrite").fails(1, "left out 1 of the lines");
     cli.run("get", "bulk:é").exits(1);
     Files.writeString(exported, Files.readString(exported).replaceAll(",\"version\":\"\\d+\"", ""));
-    cli.ok("import", exported, "--overwrite");
+    cli.ok("import", exported, "--overwrite", "--again");
     assertThat(cli.with("LC_ALL", "C").ok("get", "bulk:é").out()).isEmpty();
 
     Path cut = Files.write(folder.resolve("cut.jsonl"), Files.readAllLines(exported).subList(0, 9));
     cli.run("import", cut).fails(2, "cut short", "Nothing was written");
     cli.reading(Files.readAllBytes(cut)).run("import").fails(2, "cut short");
-    cli.ok("import", cut, "--partial", "--overwrite");
+    cli.ok("import", cut, "--partial", "--overwrite", "--again");
 
     ByteArrayOutputStream zipped = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(zipped)) {

@@ -1,7 +1,7 @@
 package dev.rangefence.cli.data;
 
 import dev.rangefence.load.Run;
-import dev.rangefence.store.load.Digest;
+import dev.rangefence.core.Key;
 import java.util.List;
 
 /**
@@ -10,6 +10,6 @@ import java.util.List;
  *
  * @param name the same for two files only if they have the same entries. Receipts store it
  * @param hash as {@link ImportFile#hash} gives it, if that was asked for
- * @param digest of its entries, in any order
+ * @param marks of its {@link LineSample}
  */
-record CheckedFile(long entries, String name, String hash, Digest digest, List<Run> runs) {}
+record CheckedFile(long entries, String name, String hash, List<Key> marks, List<Run> runs) {}

@@ -99,7 +99,7 @@ final class FileLoad implements Load.Filler {
 
   @Override
   public List<Key> marks() {
-    return own.stream().map(file -> ImportMarks.of(file.digest().sum())).toList();
+    return own.stream().flatMap(file -> file.marks().stream()).toList();
   }
 
   @Override

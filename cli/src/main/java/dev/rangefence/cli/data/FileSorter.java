@@ -67,7 +67,7 @@ final class FileSorter {
       int entries,
       int valueBytes,
       ByteBuffer hashed,
-      Digest digest,
+      LineSample sample,
       List<ExportEnds.Marks> marks) {}
 
   /**
@@ -119,15 +119,15 @@ final class FileSorter {
     int otherBytes = entries.stream().mapToInt(it -> 2 * Integer.BYTES + it.key().length()).sum();
     ByteBuffer hashed = ByteBuffer.allocate(valueBytes + otherBytes);
     List<Run.Entry> toSort = new ArrayList<>(entries.size());
-    Digest digest = Digest.EMPTY;
+    LineSample sample = new LineSample();
     for (Entry entry : entries) {
-      digest = digest.plus(Digest.of(entry.key(), entry.value()));
+      sample.add(entry);
       hashed.putInt(entry.key().length()).putInt(entry.value().length());
       hashed.put(Raw.array(entry.key())).put(Raw.array(entry.value()));
       toSort.add(new Run.Entry(entry.key(), file, kept.apply(entry.key(), entry.value())));
     }
     Run run = Run.write(toSort, scratch);
-    return new Sorted(run, entries.size(), valueBytes, hashed.flip(), digest, marks);
+    return new Sorted(run, entries.size(), valueBytes, hashed.flip(), sample, marks);
   }
 
   /** One reading of one file. */
@@ -142,7 +142,7 @@ final class FileSorter {
     private final ExportEnds ends = new ExportEnds();
     private final List<Run> runs = new ArrayList<>();
     private final boolean hashed;
-    private Digest digest = Digest.EMPTY;
+    private final LineSample sample = new LineSample();
     private long entries;
     private long valueBytes;
 
@@ -232,7 +232,7 @@ final class FileSorter {
           entries,
           "the %d lines with hash %s".formatted(entries, hex.formatHex(ofEntries.digest())),
           hashed ? hex.formatHex(ofBytes.digest()) : "",
-          digest,
+          sample.marks(),
           List.copyOf(runs));
     }
 
@@ -249,7 +249,7 @@ final class FileSorter {
 
     private void note(Sorted sorted) {
       runs.add(sorted.run());
-      digest = digest.plus(sorted.digest());
+      sample.addAll(sorted.sample());
       entries += sorted.entries();
       valueBytes += sorted.valueBytes();
       progress.add(sorted.entries(), sorted.valueBytes());

@@ -338,7 +338,7 @@ public final class ImportCommand extends TargetedCommand {
               ? e.getMessage() + ". Some lines may be in, and their keys may change from now on"
               : failure
                   + ". All lines before it are in, and some after it may be. Go on with a file of"
-                  + " the lines from there on",
+                  + " the lines from there on, and --again",
           e);
     } finally {
       progress.report();

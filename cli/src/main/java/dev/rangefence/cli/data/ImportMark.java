@@ -1,5 +1,8 @@
 package dev.rangefence.cli.data;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
 import static dev.rangefence.cli.data.ImportFile.NOTHING_WRITTEN;
 import static java.util.Objects.requireNonNull;
 
@@ -25,51 +28,51 @@ final class ImportMark {
       "To write them all the same, which undoes any later change or delete of their keys, add"
           + " --again";
 
-  private Digest lines = Digest.EMPTY;
-  private boolean needed;
-  private boolean set;
+  private final LineSample lines = new LineSample();
+  private final List<Key> set = new ArrayList<>();
 
   /** Call it with each of the file's entries. */
   void note(Entry entry) {
-    lines = lines.plus(Digest.of(entry.key(), entry.value()));
-    needed |= entry.version() == null;
+    if (entry.version() == null) {
+      lines.add(entry);
+    }
   }
 
-  /** Call it before the first write. It fails if the lines have been imported, unless again. */
+  /** Call it before the first write. It fails if it finds a line's mark, unless {@code again}. */
   void set(RangefenceClient client, boolean again) {
-    if (!needed) {
-      return;
-    }
+    List<Key> marks = lines.marks();
+    String doubt = "an import of some or all of these lines has run or begun here before";
     try (BulkWriter writer = BulkWriter.of(client)) {
-      writer.put(
-          key(),
-          Bytes.EMPTY,
-          Condition.ifAbsent(),
-          outcome -> set = outcome instanceof WriteOutcome.Committed);
+      for (Key mark : marks) {
+        writer.put(
+            mark,
+            Bytes.EMPTY,
+            Condition.ifAbsent(),
+            outcome -> {
+              if (outcome instanceof WriteOutcome.Committed) {
+                set.add(mark);
+              }
+            });
+      }
     } catch (BulkWriter.Stopped e) {
       String why = String.valueOf(requireNonNull(e.getCause()).getMessage());
       if (!why.contains(GatewayKeys.RESERVED)) {
+        takeBack(client);
         throw new CommandFailure(Exit.REFUSED, why + ". " + NOTHING_WRITTEN, e);
       }
-      refuseUnless(again, "a server of release 0.5 cannot tell whether these lines were imported");
+      doubt = "a server of release 0.5 cannot tell whether these lines were imported before";
     }
-    refuseUnless(set || again, "an import of these very lines has run or begun here before");
+    if (set.size() < marks.size() && !again) {
+      takeBack(client);
+      throw new CommandFailure(Exit.REFUSED, doubt + ". " + NOTHING_WRITTEN + ". " + AGAIN);
+    }
   }
 
   /** For when the import has written nothing. If this fails, the next run is only refused. */
   void takeBack(RangefenceClient client) {
-    if (set) {
-      client.deleteAsync(key()).exceptionally(_ -> null).join();
-    }
-  }
-
-  private static void refuseUnless(boolean allowed, String why) {
-    if (!allowed) {
-      throw new CommandFailure(Exit.REFUSED, why + ". " + NOTHING_WRITTEN + ". " + AGAIN);
-    }
-  }
-
-  private Key key() {
-    return ImportMarks.of(lines.sum());
+    set.stream()
+        .map(mark -> client.deleteAsync(mark).exceptionally(_ -> null))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 }

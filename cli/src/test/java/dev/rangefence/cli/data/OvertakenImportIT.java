@@ -76,6 +76,9 @@ class OvertakenImportIT {
 
     cli.run("import", file, "--overwrite").fails(3, "before", "Nothing was written", "--again");
     cli.reading(turned).run("import", "--overwrite").fails(3, "before");
+    byte[] longer = (Files.readString(file) + GRANT.formatted("new")).getBytes(UTF_8);
+    cli.reading(longer).run("import", "--overwrite").fails(3, "before");
+    cli.reading(GRANT.formatted("new").getBytes(UTF_8)).ok("import", "--overwrite");
 
     cli.run("get", "ada").exits(1);
     assertThat(cli.ok("get", "bob").out()).isEqualTo("revoked");
@@ -164,7 +167,7 @@ class OvertakenImportIT {
                   ? CompletableFuture.completedFuture(acknowledged)
                   : method.invoke(client, arguments));
 
-      assertThatThrownBy(() -> run(losing, "--overwrite", file.toString()))
+      assertThatThrownBy(() -> run(losing, "--overwrite", "--again", file.toString()))
           .hasMessageContainingAll("no longer has 1 of the lines", "line 2");
     }
   }

@@ -30,6 +30,7 @@ public final class Mutant extends ClassLoader {
   private final String method;
   private Predicate<String> everywhere = _ -> false;
   private final CodeTransform change;
+  private @Nullable Mutant second;
 
   private Mutant(String type, String method, CodeTransform change) {
     super(Mutant.class.getClassLoader());
@@ -62,6 +63,12 @@ public final class Mutant extends ClassLoader {
     Mutant mutant = new Mutant(example, "", change);
     mutant.everywhere = classes;
     return mutant;
+  }
+
+  /** Also makes the other's change, of another class, for a rule that a second one backs up. */
+  public Mutant and(Mutant other) {
+    second = other;
+    return this;
   }
 
   public static void returnTrue(CodeBuilder code) {
@@ -120,6 +127,8 @@ public final class Mutant extends ClassLoader {
                         each -> !each.methodName().equalsString("<clinit>"), change));
       } else if (name.equals(type)) {
         bytes = mutate(bytes);
+      } else if (second != null && name.equals(second.type)) {
+        bytes = second.mutate(bytes);
       }
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {

@@ -61,7 +61,7 @@ class LoadsTest {
     assertCaught(
         "not one whole source",
         Mutant.replacingCalls(
-            "controller.witness.Recovery", "installed", "noteLoad", LoadsTest::doneInstead));
+            "controller.witness.Recovery", "installed", "get", LoadsTest::doneInstead));
   }
 
   @Test
@@ -91,7 +91,12 @@ class LoadsTest {
     assertCaught(
         "DELETES_LAST",
         Mutant.replacingCalls(
-            "controller.leader.Opening", "whenConfirmed", "closed", code -> code.pop().iconst_0()));
+                "controller.leader.Opening",
+                "whenConfirmed",
+                "closed",
+                code -> code.pop().iconst_0())
+            // As if the leader had failed before its new stake, which would halt the copy (I12).
+            .and(new Mutant("controller.leader.Charter", "saysTheSameAs", Mutant::returnTrue)));
   }
 
   @Test

@@ -120,7 +120,7 @@ final class HistoryJudge {
             && report.level().isForeignTo(acknowledged);
     acknowledged = acknowledged.max(forks ? report.level().forked() : report.level());
     if (state.database().level().covers(report.level())) {
-      tellRecorded(from);
+      tellOnceChartered(from);
     } else {
       unrecorded.put(from, report.level());
       recordLevel();
@@ -212,19 +212,21 @@ final class HistoryJudge {
 
   private void onRecorded() {
     recording = false;
-    unrecorded.keySet().forEach(this::tellRecorded);
+    unrecorded.keySet().forEach(this::tellOnceChartered);
     unrecorded.values().removeIf(state.database().level()::covers);
     recordLevel();
   }
 
   /** Under any other ruling nothing waits, and the next one has each server report again. */
   private void tellRecorded(ServerRecord server) {
-    // Otherwise a recovery could take a cluster that has acknowledged deletes for a closed one.
-    charter.unlessLost(() -> {
-      if (ruled != null && !isInDoubt()) {
-        server.send(new Recorded(state.database().level()));
-      }
-    });
+    if (ruled != null && !isInDoubt()) {
+      server.send(new Recorded(state.database().level()));
+    }
+  }
+
+  /** Otherwise a recovery could take a cluster that has acknowledged deletes for a closed one. */
+  private void tellOnceChartered(ServerRecord server) {
+    charter.unlessLost(() -> tellRecorded(server));
   }
 
   private void tick() {
