@@ -1,5 +1,7 @@
 package dev.rangefence.acceptance;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -78,6 +80,8 @@ final class ClosedClusterIT {
   @Test
   void aClusterStaysClosedThroughARecoveryAndThenOpensForGood() {
     try (RangefenceClient stalled = loadAda(GRANTS_NAME)) {
+      assertThat(Web.get(cluster.nodes(Role.CONTROLLER).getFirst().http("/health")).body())
+          .contains("closed until it has been loaded");
       cli.run("backup", folder.resolve("half")).fails(3, "closed");
       cli.run("export", "--without-missing").fails(3, "closed");
       piping.run("import", "--overwrite", "--timeout", "1s").fails(3, "Nothing was written");
@@ -202,6 +206,35 @@ final class ClosedClusterIT {
     }
 
     cli.run("get", "eve").exits(1);
+  }
+
+  @Test
+  void anImportIntoItChecksForFrontedKeysAndKeepsItsFilesInTheScratchFolder() throws IOException {
+    cluster.found();
+    cluster.admin().reserveFronted().join();
+    Path file = Files.writeString(folder.resolve("x"), GRANTS + GRANTS.replace("bob", "sql/t/1"));
+
+    cli.run("import", file, "--overwrite").fails(2, "line 5", "sql/", "Nothing was written");
+
+    String noTemporaryFolder =
+        "-Djava.io.tmpdir=" + folder.resolve("none") + " -Dio.netty.native.workdir=" + folder;
+    piping
+        .with("RANGEFENCE_JAVA_OPTS", noTemporaryFolder)
+        .ok("import", "--overwrite", "--scratch", folder);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "text in which no line begins with a brace is held in memory, up to 64 MiB and a copy",
+      withExceptions = AssertionError.class)
+  void indentedLinesNeedNoMoreHeapThanOthers() throws IOException {
+    String line = " {\"key\": \"%d\", \"value\": \"" + "v".repeat(300) + "\"}";
+    Path file =
+        Files.write(
+            folder.resolve("indented"),
+            IntStream.range(0, 220_000).mapToObj(line::formatted).toList());
+
+    cli.with("RANGEFENCE_JAVA_OPTS", "-Xmx128m").ok("import", file);
   }
 
   /** The loss takes the latest writes, as one that an operator accepts does. */

@@ -1,5 +1,6 @@
 package dev.rangefence.load;
 
+import java.nio.file.Path;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -31,11 +32,11 @@ public final class Buckets implements Closeable {
     void read(DataInputStream numbers, long count) throws IOException;
   }
 
-  public Buckets(int count) throws IOException {
+  public Buckets(int count, Path folder) throws IOException {
     for (int i = 0; i < count; i++) {
       FileChannel file =
           FileChannel.open(
-              Files.createTempFile("rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
+              Files.createTempFile(folder, "rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
       files.add(file);
       outs.add(new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file))));
     }

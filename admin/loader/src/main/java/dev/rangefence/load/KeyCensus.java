@@ -1,5 +1,6 @@
 package dev.rangefence.load;
 
+import java.nio.file.Path;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Raw;
 import java.io.Closeable;
@@ -22,8 +23,8 @@ public final class KeyCensus implements Closeable {
 
   private final Buckets buckets;
 
-  public KeyCensus() throws IOException {
-    buckets = new Buckets(BUCKETS);
+  public KeyCensus(Path folder) throws IOException {
+    buckets = new Buckets(BUCKETS, folder);
   }
 
   public void addFromSource(Key key) {

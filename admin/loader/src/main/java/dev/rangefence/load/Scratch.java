@@ -44,7 +44,7 @@ public final class Scratch implements Closeable {
     }
   }
 
-  Path folder() {
+  public Path folder() {
     return folder;
   }
 

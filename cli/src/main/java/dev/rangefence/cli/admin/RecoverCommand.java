@@ -44,6 +44,8 @@ public final class RecoverCommand extends TargetedCommand {
         """
         The controllers are %s. Recovery will:
           - take the cluster's id, tablets, tokens, version and switches from storage, and change no key;
+          - give a PostgreSQL database a new id if it is a loaded dump or at other hosts: then restart its
+            cache servers and clients;
           - ask again before it gives up keys that storage has lost;
           - fence every former owner, and wait 13 s until every earlier lease has ended;
           - grant all ranges anew, so that cache servers start cold. Manual splits and the drains of storage nodes

@@ -136,7 +136,7 @@ final class FileLoad implements Load.Filler {
 
   /** The files have been read back by name, which shows no key that none of them has. */
   private void requireNoStranger(Load load) throws IOException {
-    try (KeyCensus keys = new KeyCensus()) {
+    try (KeyCensus keys = new KeyCensus(scratch.folder())) {
       Share.ALL.forEach(
           files.size(),
           THREADS,

@@ -101,11 +101,12 @@ public final class ImportCommand extends TargetedCommand {
       names = "--scratch",
       paramLabel = "DIR",
       defaultValue = "${sys:java.io.tmpdir}",
-      description = "Where to sort the keys and values (default: the temporary folder).")
+      description = "Where to keep temporary files (default: the temporary folder).")
   private Path scratchFolder;
 
   private @Nullable RangefenceClient client;
   private final ImportMark mark = new ImportMark();
+  private @Nullable Boolean fronts;
   private boolean begun;
   private long outdated;
   private int firstOutdatedLine;
@@ -218,7 +219,7 @@ public final class ImportCommand extends TargetedCommand {
       return;
     }
     long total = input.read(this::check, NOTHING_WRITTEN);
-    Predicate<Entry> lastLines = input.lastLines(total, NOTHING_WRITTEN);
+    Predicate<Entry> lastLines = input.lastLines(total, scratchFolder(), NOTHING_WRITTEN);
     mark.set(client(), again);
     if (write(input, total, lastLines) != total) {
       throw new CommandFailure(Exit.UNKNOWN, input.changed());
@@ -226,8 +227,21 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private void check(Entry entry) {
+    if (Fronted.hasPrefix(entry.key()) && frontsTables()) {
+      throw new IllegalArgumentException(
+          "line %d has a key under sql/, which this cluster keeps for fronted tables"
+              .formatted(entry.line()));
+    }
     conditionOf(entry);
     mark.note(entry);
+  }
+
+  /** A user who may not ask finds out when the key is written. */
+  private boolean frontsTables() {
+    if (fronts == null) {
+      fronts = target.admin().fronts().exceptionally(_ -> false).join();
+    }
+    return fronts;
   }
 
   /** Refuses a line whose version could not protect its key. */
@@ -280,7 +294,7 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private long write(ImportFile input, long total, Predicate<Entry> counts) throws IOException {
-    try (Receipts receipts = new Receipts()) {
+    try (Receipts receipts = new Receipts(scratchFolder())) {
       long entries = write(input, total, counts, receipts);
       try {
         receipts.requireKept(client());

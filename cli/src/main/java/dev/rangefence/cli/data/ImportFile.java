@@ -1,5 +1,6 @@
 package dev.rangefence.cli.data;
 
+import java.nio.file.Path;
 import dev.rangefence.cli.data.LineReader.Entry;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -45,8 +46,8 @@ record ImportFile(String name, Opener opener, boolean partial) {
   }
 
   /** A run that stops then leaves no value that the file replaces, for the next one to keep. */
-  Predicate<Entry> lastLines(long entries, String stateIfWrong) throws IOException {
-    return new LastLines(entries, taker -> read(taker, stateIfWrong))::isLast;
+  Predicate<Entry> lastLines(long entries, Path scratch, String stateIfWrong) throws IOException {
+    return new LastLines(entries, scratch, taker -> read(taker, stateIfWrong))::isLast;
   }
 
   String changed() {

@@ -1,5 +1,6 @@
 package dev.rangefence.cli.data;
 
+import java.nio.file.Path;
 import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.load.Buckets;
@@ -27,8 +28,8 @@ final class LastLines {
   /**
    * @param file gives each of about {@code entries}, in order
    */
-  LastLines(long entries, IOConsumer<Consumer<Entry>> file) throws IOException {
-    try (Buckets buckets = new Buckets(Math.clamp(entries / ENTRIES_PER_BUCKET, 1, MAX_BUCKETS))) {
+  LastLines(long entries, Path scratch, IOConsumer<Consumer<Entry>> file) throws IOException {
+    try (Buckets buckets = new Buckets(Math.clamp(entries / ENTRIES_PER_BUCKET, 1, MAX_BUCKETS), scratch)) {
       file.accept(entry -> {
         ByteBuffer hash = ByteBuffer.wrap(DigestUtils.sha256(Raw.array(entry.key())));
         long high = hash.getLong();

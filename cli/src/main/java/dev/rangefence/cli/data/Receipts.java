@@ -1,5 +1,6 @@
 package dev.rangefence.cli.data;
 
+import java.nio.file.Path;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -46,10 +47,10 @@ final class Receipts implements Closeable {
   private final DataOutputStream out;
   private long count;
 
-  Receipts() throws IOException {
+  Receipts(Path folder) throws IOException {
     file =
         FileChannel.open(
-            Files.createTempFile("rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
+            Files.createTempFile(folder, "rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
     out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
   }
 

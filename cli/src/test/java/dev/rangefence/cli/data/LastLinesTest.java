@@ -1,5 +1,7 @@
 package dev.rangefence.cli.data;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cli.data.LineReader.Entry;
@@ -16,6 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LastLinesTest {
+  @TempDir private static Path scratch;
+
   /** The larger number gives many buckets. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2_000_000})
@@ -29,7 +33,7 @@ class LastLinesTest {
       entries.add(entry);
       last.put(entry.key(), entry);
     }
-    LastLines lines = new LastLines(expectedEntries, entries::forEach);
+    LastLines lines = new LastLines(expectedEntries, scratch, entries::forEach);
 
     entries.removeIf(entry -> !lines.isLast(entry));
     assertThat(new HashSet<>(entries)).isEqualTo(new HashSet<>(last.values()));

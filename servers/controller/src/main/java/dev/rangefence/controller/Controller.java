@@ -1,5 +1,6 @@
 package dev.rangefence.controller;
 
+import dev.rangefence.control.admin.Loading;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -233,6 +234,11 @@ public final class Controller {
     StorageWitness leading = witness;
     String objection = leading == null ? null : leading.databaseCheck().objection();
     return objection == null ? halt.advice() : objection;
+  }
+
+  /** Says so while the cluster answers no application (I9). For any thread. */
+  Optional<String> closure() {
+    return Optional.of(Loading.CLOSED).filter(_ -> machine.state().closed());
   }
 
   /** What of storage does not answer this controller, if it leads. For any thread. */

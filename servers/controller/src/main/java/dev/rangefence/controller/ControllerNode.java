@@ -166,6 +166,7 @@ public final class ControllerNode implements RunningNode {
     }
     host.addHealthNote(
         "storage", () -> node.storage().problems(Instant.now()).stream().findFirst());
+    host.addHealthNote("load", node.controller::closure);
     host.addHealthNote("ranges", node.controller::storageTrouble);
     ControllerMeters.watchStorage(host.meters(), node::storage, node::awaitsOperator);
     host.advertiseCacheServers(node::cacheServers);

@@ -78,7 +78,7 @@ public final class ControllerState {
   private long expiredLeases;
   private int targetRanges;
   private boolean sharderOn;
-  private boolean closed;
+  private volatile boolean closed;
   private ClusterVersion version = ClusterVersion.V0_3;
   private Instance database;
   private final EndedAdmissions endedAdmissions = new EndedAdmissions();
