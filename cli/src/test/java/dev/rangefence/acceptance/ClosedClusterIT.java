@@ -1,7 +1,5 @@
 package dev.rangefence.acceptance;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,9 +28,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A first import founds the cluster closed. The test itself plays a run that has stopped. */
 final class ClosedClusterIT {
@@ -225,7 +225,8 @@ final class ClosedClusterIT {
 
   @Test
   @ExpectedToFail(
-      value = "text in which no line begins with a brace is held in memory, up to 64 MiB and a copy",
+      value =
+          "text in which no line begins with a brace is held in memory, up to 64 MiB and a copy",
       withExceptions = AssertionError.class)
   void indentedLinesNeedNoMoreHeapThanOthers() throws IOException {
     String line = " {\"key\": \"%d\", \"value\": \"" + "v".repeat(300) + "\"}";

@@ -1,11 +1,11 @@
 package dev.rangefence.load;
 
-import java.nio.file.Path;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Raw;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.codec.digest.DigestUtils;

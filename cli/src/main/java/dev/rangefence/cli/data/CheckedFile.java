@@ -1,7 +1,7 @@
 package dev.rangefence.cli.data;
 
-import dev.rangefence.load.Run;
 import dev.rangefence.core.Key;
+import dev.rangefence.load.Run;
 import java.util.List;
 
 /**

@@ -1,7 +1,6 @@
 package dev.rangefence.cli.data;
 
 import dev.rangefence.cli.common.Target;
-import dev.rangefence.control.admin.ImportMarks;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;

@@ -10,7 +10,6 @@ import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.load.Run;
 import dev.rangefence.load.Scratch;
-import dev.rangefence.store.load.Digest;
 import java.io.ByteArrayInputStream;
 import java.io.CharConversionException;
 import java.io.IOException;

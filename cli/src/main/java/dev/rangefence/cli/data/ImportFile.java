@@ -1,10 +1,10 @@
 package dev.rangefence.cli.data;
 
-import java.nio.file.Path;
 import dev.rangefence.cli.data.LineReader.Entry;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.commons.codec.digest.DigestUtils;

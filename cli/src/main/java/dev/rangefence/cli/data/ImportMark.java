@@ -1,8 +1,5 @@
 package dev.rangefence.cli.data;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.List;
 import static dev.rangefence.cli.data.ImportFile.NOTHING_WRITTEN;
 import static java.util.Objects.requireNonNull;
 
@@ -11,13 +8,14 @@ import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
-import dev.rangefence.control.admin.ImportMarks;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
-import dev.rangefence.store.load.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps an import into an open cluster from running twice. A line with no version cannot tell a key

@@ -1,11 +1,11 @@
 package dev.rangefence.cli.data;
 
-import java.nio.file.Path;
 import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.load.Buckets;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,7 +29,8 @@ final class LastLines {
    * @param file gives each of about {@code entries}, in order
    */
   LastLines(long entries, Path scratch, IOConsumer<Consumer<Entry>> file) throws IOException {
-    try (Buckets buckets = new Buckets(Math.clamp(entries / ENTRIES_PER_BUCKET, 1, MAX_BUCKETS), scratch)) {
+    try (Buckets buckets =
+        new Buckets(Math.clamp(entries / ENTRIES_PER_BUCKET, 1, MAX_BUCKETS), scratch)) {
       file.accept(entry -> {
         ByteBuffer hash = ByteBuffer.wrap(DigestUtils.sha256(Raw.array(entry.key())));
         long high = hash.getLong();

@@ -1,9 +1,9 @@
 package dev.rangefence.cli.data;
 
+import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.control.admin.ImportMarks;
 import dev.rangefence.core.Key;
 import dev.rangefence.store.load.Digest;
-import dev.rangefence.cli.data.LineReader.Entry;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -26,7 +26,9 @@ final class LineSample {
   }
 
   private void add(long hash) {
-    if ((lowest.size() < SIZE || hash < lowest.last()) && lowest.add(hash) && lowest.size() > SIZE) {
+    if ((lowest.size() < SIZE || hash < lowest.last())
+        && lowest.add(hash)
+        && lowest.size() > SIZE) {
       lowest.pollLast();
     }
   }

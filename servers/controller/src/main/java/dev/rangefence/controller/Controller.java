@@ -1,6 +1,5 @@
 package dev.rangefence.controller;
 
-import dev.rangefence.control.admin.Loading;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +7,7 @@ import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.AdminMessage.SetController;
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.leader.Adoption;
 import dev.rangefence.controller.leader.Leader;
