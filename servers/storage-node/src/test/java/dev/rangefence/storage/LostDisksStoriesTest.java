@@ -122,6 +122,11 @@ final class LostDisksStoriesTest {
       SimStorage.CONTROLLERS.forEach(storage::start);
       world.runFor(Duration.ofSeconds(10));
       world.await(storage.admin.reconcile(look().unowned(), true));
+      while (!look().done()) {
+        world.runFor(Duration.ofMillis(1));
+      }
+      // The heir passes no tablet on, which would show the other groups its generation.
+      raft(storage.tabletOf(KEY).group()).holdCommits(true);
       world.runFor(Duration.ofSeconds(5)); // A recovery serves nothing for longer than this.
 
       assertThat(storage.tabletOf(KEY).generation()).isGreaterThan(lost.generation());
