@@ -7,6 +7,7 @@ import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.AdminMessage.SetController;
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.leader.Adoption;
 import dev.rangefence.controller.leader.Leader;
@@ -233,6 +234,11 @@ public final class Controller {
     StorageWitness leading = witness;
     String objection = leading == null ? null : leading.databaseCheck().objection();
     return objection == null ? halt.advice() : objection;
+  }
+
+  /** Says so while the cluster answers no application (I9). For any thread. */
+  Optional<String> closure() {
+    return Optional.of(Loading.CLOSED).filter(_ -> machine.state().closed());
   }
 
   /** What of storage does not answer this controller, if it leads. For any thread. */
