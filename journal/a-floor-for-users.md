@@ -25,6 +25,7 @@ It is the fence of ranges once more: the request carries a number, and whoever h
 
 - **The numbers go ahead of the next message, and not at the change.** A gateway that has the new list is thus never refused for a moment, and an idle link costs nothing. A link's first messages are kept back during the handshake, so the numbers are put in front of them.
 - **The floor is raised last,** once every known node has the list. Raising it at the edit would shut out all nodes for as long as the operator takes to copy a file.
+- **It is the serial of the latest withdrawal, and not the list's.** A node that lacks only a new user is not shut out.
 - **Raising it takes the keyring's controller certificate.** The command needs only the `monitor` right, and such a user must not be able to shut nodes out. For the same reason no floor is taken from a gateway, or from another cluster, such as a drill with the same keyring.
 - **Serials follow the wall clock.** After a leaked key the manual says to make a new keyring. Counting from 1, that would have locked everybody out, the admin included. Within one keyring the order does not depend on the clock.
 - **The serial is a comment,** so 0.5.0 reads the file during an upgrade. Its hash tells `user confirm` that the list was edited by hand, and needs a new serial.
@@ -38,6 +39,8 @@ It is the fence of ranges once more: the request carries a number, and whoever h
 - With TLS, each message between nodes compares two numbers. Clients' links carry nothing new.
 
 ## What is left
+
+A cache server that is cut off for so long that the controllers forget it has no lease, so it can only read from storage. Our own storage tells it the floor first, and PostgreSQL is not read without controllers.
 
 A removed user can still ask a node that has heard from no other since its start for its name, health and metrics. It gets no key there.
 The simulation has no TLS and no users, so it does not cover this rule.

@@ -10,6 +10,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
+import dev.rangefence.node.security.UsersFile.Listed;
 import dev.rangefence.node.security.UsersFile;
 import java.io.IOException;
 import java.net.URI;
@@ -162,9 +163,15 @@ final class NodesOption {
   /** It reads the keyring each time, which another command may have changed since. */
   private static @Nullable String objection(Keyring keyring, URI node) {
     try {
-      String wanted = keyring.list().fingerprint();
+      Listed wanted = keyring.list();
       Path authority = keyring.of(Role.CACHE).authority();
-      return UsersPage.fetch(node, authority).equals(wanted) ? null : "has another";
+      String found = UsersPage.fetch(node, authority);
+      if (found.equals(wanted.fingerprint())) {
+        return null;
+      }
+      return found.equals(new Listed(0, 0, wanted.users()).fingerprint())
+          ? "has its users but not its serial, which release 0.5 does not read"
+          : "has another";
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       return "does not say which it has (" + e + ")";
     }

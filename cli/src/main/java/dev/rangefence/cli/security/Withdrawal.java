@@ -94,7 +94,7 @@ final class Withdrawal {
       if (objections.isEmpty() && !isKeptByMostControllers(caller)) {
         return List.of("most controllers have yet to write the list's serial to their disks");
       } else if (objections.isEmpty()) {
-        objections = requireOfAll(caller, list.serial());
+        objections = requireOfAll(caller, list.withdrawnAt());
       }
       if (objections.isEmpty()) {
         Waiting.sleep(READ_LEASES);
@@ -108,10 +108,10 @@ final class Withdrawal {
         controllers.status().join().controllers().stream()
             .map(voter ->
                 caller
-                    .call(voter, new UsersQuery.Require(list.serial()), PATIENCE)
+                    .call(voter, new UsersQuery.Require(list.withdrawnAt()), PATIENCE)
                     .handle((answer, _) ->
                         answer instanceof UsersQuery.Required(String _, long floor)
-                            && floor >= list.serial()))
+                            && floor >= list.withdrawnAt()))
             .toList();
     return kept.stream().filter(CompletableFuture::join).count() > kept.size() / 2;
   }

@@ -81,7 +81,7 @@ public final class UsersFile {
     }
 
     private String stamp() {
-      return "# serial " + serial + " for " + hash(linesOf(users)).substring(0, 16) + "\n";
+      return "# serial " + serial + " for " + hash(withdrawnAt + linesOf(users)).substring(0, 16) + "\n";
     }
 
     private String text() {
