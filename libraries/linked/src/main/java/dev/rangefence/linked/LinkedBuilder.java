@@ -176,10 +176,7 @@ public final class LinkedBuilder {
           CacheNode.start(
               host,
               settings,
-              () ->
-                  store != null
-                      ? store
-                      : ReplicatedStore.opener(host.network(), host.controllers()));
+              store != null ? store : ReplicatedStore.opener(host.network(), host.controllers()));
       host.takeUsersWhile(() -> node.cache().shared().ownership().openness() != Openness.UNKNOWN);
       host.markStarted();
       if (client.loop().isEmpty()) {

@@ -45,7 +45,6 @@ public final class ReadSet {
     static final Timed HIT = new Timed(0, 0, Spans.ALONE);
   }
 
-  private final int clusterNumber;
   private final long startNanos;
   private Key[] keys;
   private int size;
@@ -85,23 +84,21 @@ public final class ReadSet {
   /** Among many keys, each round may be spoilt by another that had been quiet. */
   private boolean quietKeyChanged;
 
+  /** Made with the first change. */
+  private @Nullable Churn churn;
+
   private boolean contradicted;
   private long clockCheckNanos;
   private long clockCheckMillis;
 
   /** Takes the clocks as they were at the start of the read, the wall clock read first. */
-  public ReadSet(Key[] keys, int clusterNumber, long startNanos, long startMillis) {
-    this(keys, null, clusterNumber, startNanos, startMillis);
+  public ReadSet(Key[] keys, long startNanos, long startMillis) {
+    this(keys, null, startNanos, startMillis);
   }
 
   /** What {@code provisional} throws is thrown from {@code record}. */
   public ReadSet(
-      Key[] keys,
-      @Nullable ProvisionalReader provisional,
-      int clusterNumber,
-      long startNanos,
-      long startMillis) {
-    this.clusterNumber = clusterNumber;
+      Key[] keys, @Nullable ProvisionalReader provisional, long startNanos, long startMillis) {
     this.keys = keys;
     this.size = keys.length;
     this.versions = new long[keys.length];
@@ -261,7 +258,9 @@ public final class ReadSet {
   }
 
   private void put(int slot, long encoded, Payload value, long from, long until, long group) {
-    quietKeyChanged |= isQuiet(slot) && from > timed(slot).from() && from > -QUIET_NANOS;
+    if (isAnswered(slot) && from > timed(slot).from()) {
+      noteLaterStart(slot, from);
+    }
     answered += isAnswered(slot) ? 0 : 1;
     versions[slot] = encoded ^ Long.MIN_VALUE;
     if (holdsValues()) {
@@ -274,6 +273,16 @@ public final class ReadSet {
     times[slot] = new Timed(from, until, group);
     maxFrom = Math.max(maxFrom, from);
     minUntil = Math.min(minUntil, until);
+  }
+
+  /** An absence or a page may start later each time, and so spoil rounds, with no new version. */
+  private void noteLaterStart(int slot, long from) {
+    Timed before = timed(slot);
+    quietKeyChanged |= isQuiet(slot) && from > -QUIET_NANOS;
+    if (from > before.until()) {
+      churn = churn == null ? new Churn() : churn;
+      churn.noteChange(slot, before.from() > before.until());
+    }
   }
 
   private void hold(int slot, Payload value) {
@@ -367,11 +376,6 @@ public final class ReadSet {
     shown.set(slot);
   }
 
-  /** Whether its answers could be from two clusters, now that the client is at this one. */
-  boolean mayMixClusters(int currentClusterNumber) {
-    return size > 1 && clusterNumber != currentClusterNumber;
-  }
-
   /** Whether a key has changed whose answer a caller has seen. */
   public boolean isContradicted() {
     return contradicted;
@@ -392,6 +396,11 @@ public final class ReadSet {
       spans.set(slot, answer.from(), answer.until(), answer.group());
     }
     return spans.review();
+  }
+
+  /** Null while no answer has changed. */
+  @Nullable Churn churn() {
+    return churn;
   }
 
   /** Whether writes of this slot are likely to spoil the next round (S5). */

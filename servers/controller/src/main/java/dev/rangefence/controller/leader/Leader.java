@@ -47,12 +47,15 @@ public final class Leader {
   final Leases leases;
   final MapFeed mapFeed;
   final Stakes stakes;
+  final CharterKeeper charter;
   final Opening opening;
   final Upgrades upgrades;
   final Fencer fencer;
   final FrontedPrefix frontedPrefix;
   final Mover mover;
   final Fitness fitness;
+  final Pace pace;
+  final Absentees absentees;
   final Loads loads;
   final PinnedRanges pinned;
   final Spreader spreader;
@@ -108,12 +111,15 @@ public final class Leader {
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
     this.stakes = new Stakes(leaderTerm, state, store);
+    this.charter = new CharterKeeper(leaderTerm, state, leases, store, stakes);
     this.opening = new Opening(leaderTerm, state, leases, store);
     this.upgrades = new Upgrades(leaderTerm, state, leases);
     this.mover = new Mover(leaderTerm, state, leases, stakes);
     this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
     this.frontedPrefix = new FrontedPrefix(leaderTerm, state, leases);
     this.fitness = new Fitness(leaderTerm, state, leases, store, new PortChecks(network, loop));
+    this.pace = new Pace(state.ranges(), leases, fitness);
+    this.absentees = new Absentees(leaderTerm, state, leases);
     this.loads = new Loads(state);
     this.pinned = new PinnedRanges(leaderTerm);
     this.spreader = new Spreader(this);
@@ -132,7 +138,7 @@ public final class Leader {
     vouched = true;
     leaderTerm.setHolding(false);
     if (store instanceof RestorableStore database) {
-      history = new HistoryJudge(leaderTerm, state, leases, database);
+      history = new HistoryJudge(leaderTerm, state, leases, charter, database);
     }
     opening.whenConfirmed(() -> {
       granting = true;
@@ -140,6 +146,7 @@ public final class Leader {
       spreader.start();
     });
     stakes.start();
+    charter.start();
     new DoubtWatch(leaderTerm, state, leases, store).start();
   }
 
@@ -173,7 +180,13 @@ public final class Leader {
 
   /** The answer to a request to recover, now that the controllers work. */
   public AdminMessage verdictOnRecovery() {
-    return history == null ? new AdminMessage.Done() : history.verdictOnRecovery();
+    AdminMessage verdict = history == null ? new AdminMessage.Done() : history.verdictOnRecovery();
+    return charter.onceTried(verdict);
+  }
+
+  /** The answer to a request for a cluster that is there. Storage must know its version too. */
+  public AdminMessage verdictOnFounding() {
+    return charter.onceTried(new AdminMessage.Done());
   }
 
   /** The operator has accepted the loss on this instance of the database during a recovery. */
@@ -311,6 +324,10 @@ public final class Leader {
     }
     if (renew.load() != null) {
       loads.onReport(server, renew.load());
+      server.signsOfWork += Pace.lags(server) ? 1 : 0;
+      if (mayGrant()) {
+        pace.onReport(server);
+      }
     }
     if (renew.leaving() && !server.leaving) {
       server.leaving = true;
