@@ -29,7 +29,8 @@ It is the fence of ranges once more: the request carries a number, and whoever h
 - **Raising it takes the keyring's controller certificate.** The command needs only the `monitor` right, and such a user must not be able to shut nodes out. For the same reason no floor is taken from a gateway, or from another cluster, such as a drill with the same keyring.
 - **Serials follow the wall clock.** After a leaked key the manual says to make a new keyring. Counting from 1, that would have locked everybody out, the admin included. Within one keyring the order does not depend on the clock.
 - **The serial is a comment,** so 0.5.0 reads the file during an upgrade. Its hash tells `user confirm` that the list was edited by hand, and needs a new serial.
-- **Storage nodes keep the floor too, and a controller with an empty folder takes it from its list.** The first covers lost controllers on our own storage, and the second covers PostgreSQL and restores.
+- **Storage nodes keep the floor too, and the controller that creates or recovers a cluster takes it from its list.** The first covers lost controllers on our own storage, and the second covers PostgreSQL and restores.
+  At first every controller with an empty folder did that, and `certs` counted a list of 0.5.0 as a withdrawal. An independent test renewed the certificates and replaced one controller, and the whole cluster admitted nobody. `certs` now leaves the serial alone.
 - **An outdated node closes its users' links as lost, not as denied,** so that clients turn to a deputy. It goes on serving other nodes, and gateways with a current list.
 
 ## What it costs

@@ -16,6 +16,8 @@ The price is that a real conflict is `UNKNOWN` too if it is a connection's first
 | `UNKNOWN` for every conflict of these libraries | Exact, but no retry loop could be written with them |
 | Take writes only from a connection that declares that it sends once | Exact, but it refuses every program that uses a stock library today |
 
-Two cases stay open, and only the last two options would end them: a library that gives no name, and a pool that resends on a connection in use, as that of go-redis can.
+An independent test sent a `GET` and a write of 20 KB in one pipeline, and 9 of 10 copies still got `CONFLICT`: the `GET` had been answered while the write was arriving. A command that has begun to arrive now counts with the first ones.
+
+Two cases stay open, and only the last two options would end them. One is a library that gives no name. The other is a copy that begins after another command's reply: on a pool's connection in use, as with go-redis, or in a pipeline that is delayed between two commands.
 
 Tests: `ResentWritesTest`, which has those two as expected failures, and `test_client.py` with redis-py's own retries.

@@ -8,6 +8,8 @@ A transaction counted no listed keys, and from the second listing on every page 
 
 A transaction now counts every key that it names or lists. And all work that grows with a read's size first asks `Turns`, which lets 4 MiB of it run between two looks at the sockets. The `GET` then waited 0.1 s.
 
+Beside one pipeline of 256 such steps, it waited 3.41 s on 0.5.0 and 0.06 s now, in one run each on three busy cores. The price: 0.5.0 answered all of those steps, in 10 s, and now 183 of them run out of their time.
+
 | Other fix | Why not |
 |---|---|
 | Hash a repeated value once | A thousand different values cost as much |

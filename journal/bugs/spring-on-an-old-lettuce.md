@@ -15,4 +15,6 @@ A writer whose library gives no name is now refused too. That costs `redis-cli` 
 
 Spring on Jedis stays open. It reads no reply before `EXEC`, so only refusing its connection would reach it, and at that time it looks like every other Jedis program.
 
+On real processes, a managed revocation was hidden on 0.5.0 with Lettuce 6.1.10 and 5.3.7, and now throws with both. Spring Boot 2.3 then takes that connection to be inside a transaction, and sends its next one with no `MULTI`. With plain writes on, we saw half of that applied, which is their known hazard.
+
 Test: `PlainWriteHazardsTest`.

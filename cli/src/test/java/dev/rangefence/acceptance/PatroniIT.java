@@ -109,34 +109,35 @@ final class PatroniIT {
         Files.writeString(
             folder.resolve("patroni" + member + ".yml"),
             """
-      scope: test
-      name: db%1$d
-      watchdog: {mode: "off"}
-      restapi: {listen: "%2$s", connect_address: "%2$s"}
-      raft: {data_dir: raft%1$d, self_addr: "%3$s", partner_addrs: [%4$s]}
-      %5$s:
-        pg_hba: [host all all 127.0.0.1/32 trust, host replication all 127.0.0.1/32 trust]
-        initdb: [no-sync]
-        dcs: {ttl: 60, loop_wait: 1, retry_timeout: 20}
-      postgresql:
-        listen: "%6$s"
-        connect_address: "%6$s"
-        data_dir: %7$s/db%1$d
-        pgpass: %7$s/pgpass%1$d
-        bin_dir: %8$s
-        basebackup: {checkpoint: fast}
-        parameters: {unix_socket_directories: "", shared_buffers: 16MB}
-        authentication: {superuser: {username: postgres}, replication: {username: copier, password: x}}
-        callbacks: {on_start: "%7$s/hook%1$d %6$s", on_role_change: "%7$s/hook%1$d %6$s"}
-      """.formatted(
-                member,
-                address(MEMBERS + member),
-                address(2 * MEMBERS + member),
-                partners,
-                member == LEADER ? "bootstrap" : "unused",
-                database(member),
-                folder,
-                LocalPostgres.programs().orElseThrow()));
+            scope: test
+            name: db%1$d
+            watchdog: {mode: "off"}
+            restapi: {listen: "%2$s", connect_address: "%2$s"}
+            raft: {data_dir: raft%1$d, self_addr: "%3$s", partner_addrs: [%4$s]}
+            %5$s:
+              pg_hba: [host all all 127.0.0.1/32 trust, host replication all 127.0.0.1/32 trust]
+              initdb: [no-sync]
+              dcs: {ttl: 60, loop_wait: 1, retry_timeout: 20}
+            postgresql:
+              listen: "%6$s"
+              connect_address: "%6$s"
+              data_dir: %7$s/db%1$d
+              pgpass: %7$s/pgpass%1$d
+              bin_dir: %8$s
+              basebackup: {checkpoint: fast}
+              parameters: {unix_socket_directories: "", shared_buffers: 16MB}
+              authentication: {superuser: {username: postgres}, replication: {username: copier, password: x}}
+              callbacks: {on_start: "%7$s/hook%1$d %6$s", on_role_change: "%7$s/hook%1$d %6$s"}
+            """
+                .formatted(
+                    member,
+                    address(MEMBERS + member),
+                    address(2 * MEMBERS + member),
+                    partners,
+                    member == LEADER ? "bootstrap" : "unused",
+                    database(member),
+                    folder,
+                    LocalPostgres.programs().orElseThrow()));
     List<String> command = new ArrayList<>();
     if ("root".equals(System.getProperty("user.name"))) {
       command.addAll(List.of("setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"));

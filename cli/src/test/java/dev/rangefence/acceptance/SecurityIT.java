@@ -376,6 +376,28 @@ class SecurityIT {
   }
 
   @Test
+  void aClusterThatIsCreatedRequiresItsListsLatestWithdrawal() throws IOException {
+    ClusterSpec spec = ClusterSpec.defaults().withTls().withCount(Role.GATEWAY, 0);
+    for (Role role : List.of(Role.CONTROLLER, Role.STORAGE, Role.CACHE)) {
+      spec = spec.withCount(role, 1);
+    }
+    try (LocalCluster fresh = LocalCluster.temporaryClosed(spec)) {
+      Cli.on(fresh).ok("user", "add", "gone", "--rights", "read");
+      fresh.keyring().removeUser("gone");
+      String fingerprint = fresh.keyring().list().fingerprint();
+      Eventually.passes(() ->
+          assertThat(Web.get(fresh.node("controller-1").http(UsersFile.PAGE)).body())
+              .contains(fingerprint));
+
+      Cli.on(fresh).ok("create");
+
+      Path kept = fresh.folder().resolve("storage-1/data/users-floor");
+      String floor = Long.toString(fresh.keyring().list().withdrawnAt());
+      Eventually.passes(() -> assertThat(kept).hasContent(floor));
+    }
+  }
+
+  @Test
   void aRemoteClusterConfirmsOnlyIfItsControllersNameTheCacheServers(@TempDir Path copy)
       throws IOException {
     PathUtils.copyDirectory(KEYRING.path(), copy);

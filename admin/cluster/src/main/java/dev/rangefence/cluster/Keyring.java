@@ -105,8 +105,7 @@ public record Keyring(Path path) {
       UsersFile.write(
           own().users(), new Listed(serialAfter(0), 0, new TreeMap<>(Map.of(ADMIN, admin))));
     }
-    stamp();
-    write(list());
+    copyToRoles(list());
     return this;
   }
 
@@ -200,10 +199,13 @@ public record Keyring(Path path) {
     });
   }
 
+  /** The keyring's own list goes last, so that a change that fails halfway can be repeated. */
   private void save(SortedMap<String, User> users, boolean withdraws) throws IOException {
     Listed before = list();
     long serial = serialAfter(before.serial());
-    write(new Listed(serial, withdraws ? serial : before.withdrawnAt(), users));
+    Listed after = new Listed(serial, withdraws ? serial : before.withdrawnAt(), users);
+    copyToRoles(after);
+    UsersFile.write(own().users(), after);
   }
 
   /** It follows the clock, so that a keyring which replaces a leaked one is not outdated. */
@@ -211,12 +213,10 @@ public record Keyring(Path path) {
     return Math.max(serial + 1, System.currentTimeMillis());
   }
 
-  /** The keyring's own list goes last, so that a change that fails halfway can be repeated. */
-  private void write(Listed list) throws IOException {
+  private void copyToRoles(Listed list) throws IOException {
     for (Role role : ClusterSpec.ROLES) {
       UsersFile.write(of(role).users(), list);
     }
-    UsersFile.write(own().users(), list);
   }
 
   private TlsFolder own() {

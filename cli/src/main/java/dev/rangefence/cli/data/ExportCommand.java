@@ -1,9 +1,9 @@
 package dev.rangefence.cli.data;
 
-import dev.rangefence.cli.common.Stall;
 import dev.rangefence.cli.common.ClosedCluster;
 import dev.rangefence.cli.common.FileFailures;
 import dev.rangefence.cli.common.LostTablets;
+import dev.rangefence.cli.common.Stall;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;

@@ -9,6 +9,7 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Pem;
 import dev.rangefence.net.internal.Tls;
+import dev.rangefence.node.security.FileAccounts;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.TlsReloader;
 import dev.rangefence.node.security.UsersFile;
@@ -92,7 +93,7 @@ class KeyringCommandsTest {
   }
 
   @Test
-  void aControllerWithAnEmptyFolderRequiresTheLatestWithdrawal(@TempDir Path data)
+  void onlyTheTakingOfAClusterRequiresTheListsLatestWithdrawal(@TempDir Path data)
       throws IOException {
     assertThat(keyring.list().withdrawnAt()).isZero();
     keyring.removeUser("leaver");
@@ -105,9 +106,20 @@ class KeyringCommandsTest {
     try (TlsReloader reloader = new TlsReloader(folder, Role.CONTROLLER, security)) {
       reloader.keepFloorIn(data);
     }
+    assertThat(Tls.of(security).fence().floor()).as("it may only replace another").isZero();
+    FileAccounts.takeFloorFromList(security);
 
     assertThat(Tls.of(security).fence().floor()).isEqualTo(removal);
     assertThat(keyring.list().serial()).isGreaterThan(removal);
+  }
+
+  @Test
+  void aRenewalOutdatesNoListOfAnEarlierRelease() throws IOException {
+    UsersFile.write(keyring.path().resolve("users"), new UsersFile.Listed(0, 0, keyring.users()));
+
+    renew();
+
+    assertThat(UsersFile.read(keyring.of(Role.CONTROLLER).users()).serial()).isZero();
   }
 
   @Test
@@ -116,6 +128,7 @@ class KeyringCommandsTest {
     long before = keyring.list().serial();
     Files.writeString(file, Files.readString(file).replaceAll("leaver .*\n", ""));
 
+    renew();
     keyring.stamp();
     long after = keyring.list().serial();
     keyring.stamp();

@@ -159,7 +159,8 @@ final class FormerPrimariesTest extends Stage {
       value = "a table with no trigger runs none of our code, and is read from the database",
       withExceptions = AssertionError.class)
   void aTableThatWasMadeAnewIsFencedToo() throws Exception {
-    owner.run("create table next (like grants); drop table grants; alter table next rename to grants");
+    owner.run(
+        "create table next (like grants); drop table grants; alter table next rename to grants");
     standby.close();
     standby = newStandby("anew");
     standby.promote();

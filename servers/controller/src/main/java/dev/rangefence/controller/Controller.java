@@ -88,6 +88,7 @@ public final class Controller {
   private final VoterChanges voterChanges;
   private volatile Supplier<CompletableFuture<List<String>>> outdatedNodes =
       () -> completedFuture(List.of());
+  private volatile Runnable onTakingCluster = () -> {};
   private @Nullable Leader leader;
   private volatile @Nullable StorageWitness witness;
 
@@ -184,6 +185,11 @@ public final class Controller {
   /** Says how to find the controllers and storage nodes that keep an upgrade from ending. */
   void checkReleasesWith(Supplier<CompletableFuture<List<String>>> outdated) {
     outdatedNodes = outdated;
+  }
+
+  /** Runs the task whenever this controller creates or recovers a cluster. */
+  void whenTakingCluster(Runnable task) {
+    onTakingCluster = task;
   }
 
   /** Hears what a storage node remembers, and says what it is to remember now. For any thread. */
@@ -532,6 +538,11 @@ public final class Controller {
       List<Address> some =
           addresses().stream().limit(Affiliation.SignOfLife.MAX_CONTROLLERS).toList();
       affiliation.note(cluster, new Affiliation.SignOfLife(wallMillis, some));
+    }
+
+    @Override
+    public void onTakingCluster() {
+      onTakingCluster.run();
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.Host;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.node.StartupException;
+import dev.rangefence.node.security.FileAccounts;
 import dev.rangefence.placement.Placement;
 import dev.rangefence.placement.PlacementSettings;
 import dev.rangefence.protocol.map.CacheServer;
@@ -86,6 +87,7 @@ public final class ControllerNode implements RunningNode {
                         host.meters()),
                 loop)
             .join();
+    controller.whenTakingCluster(() -> FileAccounts.takeFloorFromList(host.security()));
     nodes.follow(controller::witnessState);
     nodes.endLoadsWith(() -> StorageLoad.end(host.network(), loop, voters()));
     nodes.exchangeWith(controller::exchangeLog, controller::ancestry);

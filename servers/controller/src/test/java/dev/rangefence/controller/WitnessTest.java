@@ -1,6 +1,5 @@
 package dev.rangefence.controller;
 
-import dev.rangefence.core.Address;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.witness.SoleFounder;
 import dev.rangefence.controller.witness.StorageNodeSurvey;
 import dev.rangefence.controller.witness.StorageSurvey;
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.Affiliation;

@@ -47,6 +47,16 @@ class ResentWritesTest {
     assertThat(next.ask(write)).startsWith("-UNKNOWN");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 20})
+  void norIfItsPipelineArrivesInPieces(int cut) {
+    name("redis-py");
+    String wire = Rig.wireOf(write);
+
+    assertThat(next.send(Rig.wireOf("GET other") + wire.substring(0, cut))).isEqualTo("$-1|");
+    assertThat(next.send(wire.substring(cut))).startsWith("-UNKNOWN");
+  }
+
   @Test
   void aLaterConflictIsCertain() {
     name("redis-py");
@@ -65,7 +75,7 @@ class ResentWritesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a copy on a pool's used connection looks like a rival's write",
+      value = "a copy that comes after another command's reply looks like a rival's write",
       withExceptions = AssertionError.class)
   void aCopyOnAConnectionThatIsInUseIsNotSaidToHaveFailed() {
     name("go-redis");

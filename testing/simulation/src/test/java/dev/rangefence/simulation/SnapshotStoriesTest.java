@@ -486,7 +486,10 @@ class SnapshotStoriesTest {
   void ofTwoKeysThatKeepChangingAReadPausesTheOneWithFewerWrites() {
     List<Request.Pause> pauses = watchPauses();
     writeHot(List.of(ADA));
-    cluster.process("writer").loop().every(ofMillis(15), () -> writer.putAsync(SECRET, Bytes.EMPTY));
+    cluster
+        .process("writer")
+        .loop()
+        .every(ofMillis(15), () -> writer.putAsync(SECRET, Bytes.EMPTY));
 
     for (int i = 0; i < 200; i++) {
       soon(reader.getAllAsync(BOTH));

@@ -303,7 +303,10 @@ class WriteStoriesTest extends WriteStory {
     Supplier<Key> fresh = () -> Key.of("{table}" + names.incrementAndGet());
     world.wires().delay("app", "cache-*", ofMillis(100));
     world.wires().delay("cache-*", "app", ofMillis(100));
-    cluster.process("other").loop().every(ofMillis(2), () -> other.putAsync(fresh.get(), Bytes.EMPTY));
+    cluster
+        .process("other")
+        .loop()
+        .every(ofMillis(2), () -> other.putAsync(fresh.get(), Bytes.EMPTY));
     for (int caller = 0; caller < 16; caller++) {
       commitBatchesForEver(row, fresh);
     }

@@ -6,6 +6,8 @@ import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
+import dev.rangefence.net.Security;
+import dev.rangefence.net.internal.Tls;
 import dev.rangefence.net.internal.UsersFence;
 import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
@@ -73,9 +75,11 @@ public final class FileAccounts implements Accounts {
     keptFloor = new KeptFloor(dataFolder, fence);
   }
 
-  /** For a controller that remembers nothing, and so may be all that is left of a cluster's. */
-  void takeFloorFromList() {
-    fence.raiseFloor(present.withdrawnAt());
+  /** For the controller that creates or recovers a cluster, where no node may know the floor. */
+  public static void takeFloorFromList(Security security) {
+    if (Tls.of(security).accounts() instanceof FileAccounts users) {
+      users.fence.raiseFloor(users.present.withdrawnAt());
+    }
   }
 
   void keepFloor() throws IOException {

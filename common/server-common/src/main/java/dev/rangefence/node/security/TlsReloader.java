@@ -7,7 +7,6 @@ import dev.rangefence.core.internal.Log;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Tls;
-import dev.rangefence.node.DataFolder;
 import dev.rangefence.node.StartupException;
 import java.io.IOException;
 import java.lang.System.Logger;
@@ -69,9 +68,6 @@ public final class TlsReloader implements AutoCloseable {
     if (tls.accounts() instanceof FileAccounts users) {
       try {
         users.keepFloorIn(dataFolder);
-        if (role == Role.CONTROLLER && DataFolder.clusterIdOf(dataFolder).isEmpty()) {
-          users.takeFloorFromList();
-        }
       } catch (IOException e) {
         throw new StartupException("cannot use the data folder " + dataFolder + ": " + e, e);
       }

@@ -81,7 +81,11 @@ public final class UsersFile {
     }
 
     private String stamp() {
-      return "# serial " + serial + " for " + hash(withdrawnAt + linesOf(users)).substring(0, 16) + "\n";
+      return "# serial "
+          + serial
+          + " for "
+          + hash(withdrawnAt + linesOf(users)).substring(0, 16)
+          + "\n";
     }
 
     private String text() {

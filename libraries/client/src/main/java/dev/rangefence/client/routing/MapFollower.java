@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  * would not notice. So one that locates keys also keeps a request open at a <em>witness</em>.
  */
 final class MapFollower {
-  /** A map that no server catches up with may be from before a recovery on storage that went back. */
+  /**
+   * A map that no server catches up with may be from before a recovery on storage that went back.
+   */
   private static final long MAX_AHEAD_NANOS = 2_000_000_000;
 
   private static final Duration MAP_QUIET = Duration.ofSeconds(1);

@@ -279,7 +279,9 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "one limit covers all storage groups", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "one limit covers all storage groups",
+      withExceptions = AssertionError.class)
   void oneGroupThatShedsFailsNoMissOfAnother() {
     capacity = 5;
     List<Read> ofASoundGroup = new ArrayList<>();

@@ -115,7 +115,9 @@ final class PrimaryKey implements FrontedStore.Register {
             var _ =
                 fromOwner.whenComplete((hit, _) -> {
                   if (hit == null) {
-                    result.completeExceptionally(StoreUnavailable.unreachable(why.cause().isEmpty() ? "storage does not answer" : why.cause()));
+                    result.completeExceptionally(
+                        StoreUnavailable.unreachable(
+                            why.cause().isEmpty() ? "storage does not answer" : why.cause()));
                   }
                 });
           }

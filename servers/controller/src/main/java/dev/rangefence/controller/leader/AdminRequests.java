@@ -56,7 +56,8 @@ final class AdminRequests {
       case AdminMessage.Move move -> move(move.position(), move.to());
       case AdminMessage.Split split -> split(split.position());
       case AdminMessage.Merge merge -> merge(merge.position());
-      case AdminMessage.Drain drain -> drain(drain.server(), drain.drained()).thenApply(leader.charter::onceTried);
+      case AdminMessage.Drain drain ->
+          drain(drain.server(), drain.drained()).thenApply(leader.charter::onceTried);
       case AdminMessage.SetSharder sharder -> setSharder(sharder.on());
       case AdminMessage.AskClosed _ -> reply(new AdminMessage.Closed(leader.state.closed()));
       case AdminMessage.AskVersion _ -> reply(new AdminMessage.AtVersion(leader.state.version()));

@@ -1,8 +1,8 @@
 package dev.rangefence.controller.leader;
 
-import dev.rangefence.core.Address;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;

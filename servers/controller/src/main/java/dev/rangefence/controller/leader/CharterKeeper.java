@@ -1,11 +1,8 @@
 package dev.rangefence.controller.leader;
 
-import dev.rangefence.store.history.Sighting.Instance;
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.control.admin.AdminMessage;
-import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.core.Interval;
@@ -18,7 +15,9 @@ import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -79,7 +78,8 @@ final class CharterKeeper {
   /** Rises whenever what is known of the copies is void. */
   private int round;
 
-  CharterKeeper(LeaderTerm leaderTerm, ControllerState state, Leases leases, Store store, Stakes stakes) {
+  CharterKeeper(
+      LeaderTerm leaderTerm, ControllerState state, Leases leases, Store store, Stakes stakes) {
     this.leases = leases;
     this.leaderTerm = leaderTerm;
     this.state = state;
@@ -146,7 +146,8 @@ final class CharterKeeper {
   }
 
   private Charter current() {
-    return new Charter(state.lastToken(), leaderTerm.controllers(), state.charter(this::isStopping));
+    return new Charter(
+        state.lastToken(), leaderTerm.controllers(), state.charter(this::isStopping));
   }
 
   private boolean hasDatabaseChanged() {
@@ -220,9 +221,7 @@ final class CharterKeeper {
   }
 
   private boolean isAsGood(Charter found, Charter charter) {
-    return charter.equals(inherited)
-        ? found.saysTheSameAs(charter)
-        : found.equals(charter);
+    return charter.equals(inherited) ? found.saysTheSameAs(charter) : found.equals(charter);
   }
 
   private CompletableFuture<Void> guard(long position, Token token) {

@@ -94,7 +94,12 @@ final class HistoryJudge {
   private boolean recording;
   private boolean closed;
 
-  HistoryJudge(LeaderTerm term, ControllerState state, Leases leases, CharterKeeper charter, RestorableStore store) {
+  HistoryJudge(
+      LeaderTerm term,
+      ControllerState state,
+      Leases leases,
+      CharterKeeper charter,
+      RestorableStore store) {
     this.charter = charter;
     this.term = term;
     this.state = state;

@@ -1,7 +1,5 @@
 package dev.rangefence.controller.state;
 
-import java.util.stream.Stream;
-import java.util.function.LongPredicate;
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.lease.Deed;
@@ -27,6 +25,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -300,7 +300,8 @@ public final class ControllerState {
           holders().stream()
               .filter(holder -> holder.drained() && !stopping.test(holder.id()))
               .map(DrainedProcess::of);
-      clauses.add(new Command.SetDrained(Stream.concat(drainedProcesses.stream(), leased).toList()));
+      clauses.add(
+          new Command.SetDrained(Stream.concat(drainedProcesses.stream(), leased).toList()));
     }
     return clauses;
   }

@@ -1,11 +1,11 @@
 package dev.rangefence.controller.witness;
 
-import dev.rangefence.controller.leader.Charter;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.controller.leader.Charter;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
@@ -88,6 +88,9 @@ public final class StorageWitness {
 
   /** The controller that this witness speaks to. */
   public interface Listener {
+    /** This leader is about to create a cluster, or to take over one whose controllers are lost. */
+    default void onTakingCluster() {}
+
     /** The leader may now act. After a halt, this comes again. */
     void onVouched();
 
@@ -402,6 +405,7 @@ public final class StorageWitness {
       ClusterId id, StorageSurvey.Finding found, AdminMessage.@Nullable Create given) {
     LOG.log(Level.INFO, "the cluster's id is " + id);
     foundNanos = leaderTerm.nanos();
+    listener.onTakingCluster();
     takeWord();
     return commit(
         found.used()

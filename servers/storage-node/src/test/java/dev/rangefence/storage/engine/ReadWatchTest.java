@@ -24,7 +24,9 @@ final class ReadWatchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only one read that stands still counts", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "only one read that stands still counts",
+      withExceptions = AssertionError.class)
   void aDiskOnWhichEveryReadTakesASecondIsNoticedWithinThirty() {
     ReadWatch watch = new ReadWatch();
     boolean noticed = false;
