@@ -10,6 +10,8 @@ A transaction now counts every key that it names or lists. And all work that gro
 
 Beside one pipeline of 256 such steps, it waited 3.41 s on 0.5.0 and 0.06 s now, in one run each on three busy cores. The price: 0.5.0 answered all of those steps, in 10 s, and now 183 of them run out of their time.
 
+An independent test found that all connections shared one queue, so another's read of 100 KB waited 2.3 to 3.7 s behind such a pipeline, and that `RF.PAGE` took no turn. Connections now rotate, and pages wait too. Pipelined listings of 240 keys stay below the threshold, and held up a `PING` for 0.9 s.
+
 | Other fix | Why not |
 |---|---|
 | Hash a repeated value once | A thousand different values cost as much |

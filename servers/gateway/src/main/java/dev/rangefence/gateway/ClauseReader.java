@@ -32,7 +32,7 @@ final class ClauseReader {
   private final Snapshot view;
   private final MemoryPool.Account memory;
   private final ReadRoom room;
-  private final Turns turns;
+  private final Conversation from;
   private final List<WantedValues> valued = new ArrayList<>();
   private int keys;
   private long listedBytes;
@@ -41,7 +41,7 @@ final class ClauseReader {
   private ClauseReader(Snapshot view, int clauses, Conversation from, ReadRoom room) {
     this.view = view;
     this.memory = from.memory();
-    this.turns = from.shard().turns();
+    this.from = from;
     this.room = room;
     this.keys = clauses;
   }
@@ -66,7 +66,7 @@ final class ClauseReader {
     }
     return CompletableFuture.allOf(reader.get(keys), reader.listInParts(pages))
         .thenCompose(_ -> reader.get(reader.unpack()))
-        .thenCompose(_ -> reader.turns.await(Turns.costOf(reader.keys, reader.bytes())))
+        .thenCompose(_ -> from.awaitTurn(Turns.costOf(reader.keys, reader.bytes())))
         .thenApply(_ -> Arrays.asList(found));
   }
 
@@ -109,7 +109,7 @@ final class ClauseReader {
     if (!memory.couldEverTake(listedBytes)) {
       throw new BadCommand(ReadRoom.NONE_LEFT);
     }
-    return turns.await(Turns.costOf(listed, bytes)).thenApply(_ -> pages);
+    return from.awaitTurn(Turns.costOf(listed, bytes)).thenApply(_ -> pages);
   }
 
   private CompletableFuture<Void> list(List<WantedPage> wanted) {

@@ -41,14 +41,14 @@ sealed interface DataCommand {
     }
 
     /** Copies may have all the pages, so one that has several waits for a turn of its own. */
-    CompletableFuture<Listing> readIn(Snapshot view, Turns turns) {
+    CompletableFuture<Listing> readIn(Snapshot view, Conversation from) {
       return view.listPageAsync(cursor)
           .thenCompose(first ->
               whole && first.next().isPresent()
-                  ? turns.await(Turns.BYTES_IN_A_TURN).thenCompose(_ -> view.listAsync(cursor))
+                  ? from.awaitTurn(Turns.BYTES_IN_A_TURN).thenCompose(_ -> view.listAsync(cursor))
                   : CompletableFuture.completedFuture(first))
           .thenCompose(
-              all -> turns.await(Turns.costOf(all.size(), all.keyBytes())).thenApply(_ -> all));
+              all -> from.awaitTurn(Turns.costOf(all.size(), all.keyBytes())).thenApply(_ -> all));
     }
   }
 

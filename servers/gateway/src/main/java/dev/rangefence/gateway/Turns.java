@@ -1,7 +1,9 @@
 package dev.rangefence.gateway;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -25,7 +27,8 @@ final class Turns {
   private record Waiting(long bytes, CompletableFuture<Boolean> turn) {}
 
   private final Executor nextTurn;
-  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final SequencedMap<Conversation, Queue<Waiting>> waiting = new LinkedHashMap<>();
+  private boolean asked;
   private long spentBytes;
 
   /** {@code nextTurn} must run its task only after the loop has looked at its sockets. */
@@ -37,8 +40,8 @@ final class Turns {
     return keys * KEY_BYTES + bytes;
   }
 
-  /** Completes on the loop, once there is room for work of this cost. The oldest goes first. */
-  CompletableFuture<Boolean> await(long bytes) {
+  /** Completes on the loop, once there is room for work of this cost. Connections take turns. */
+  CompletableFuture<Boolean> await(Conversation from, long bytes) {
     if (bytes < SMALL_BYTES) {
       return NOW;
     } else if (waiting.isEmpty() && spentBytes < BYTES_IN_A_TURN) {
@@ -46,23 +49,30 @@ final class Turns {
       return NOW;
     }
     Waiting work = new Waiting(bytes, new CompletableFuture<>());
-    waiting.add(work);
-    if (waiting.size() == 1) {
+    waiting.computeIfAbsent(from, _ -> new ArrayDeque<>()).add(work);
+    askForATurn();
+    return work.turn;
+  }
+
+  private void askForATurn() {
+    if (!asked && !waiting.isEmpty()) {
+      asked = true;
       nextTurn.execute(this::onTurn);
     }
-    return work.turn;
   }
 
   private void onTurn() {
     spentBytes = 0;
     while (!waiting.isEmpty() && spentBytes < BYTES_IN_A_TURN) {
-      Waiting work = waiting.element();
+      var first = waiting.pollFirstEntry();
+      Waiting work = first.getValue().remove();
+      if (!first.getValue().isEmpty()) {
+        waiting.put(first.getKey(), first.getValue());
+      }
       spentBytes += work.bytes;
-      work.turn.complete(true); // While it is queued, so that what it adds asks for no second turn.
-      waiting.remove();
+      work.turn.complete(true);
     }
-    if (!waiting.isEmpty()) {
-      nextTurn.execute(this::onTurn);
-    }
+    asked = false;
+    askForATurn();
   }
 }

@@ -6,7 +6,9 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,24 @@ class LargeRequestsTest {
       replies.append(rig.nextTurn());
     }
     assertThat(replies.toString().equals(one.repeat(8))).as("all are answered").isTrue();
+  }
+
+  @Test
+  void anotherConnectionsLargeReadPassesAPipeline() {
+    Queue<Runnable> later = new ArrayDeque<>();
+    Turns turns = new Turns(later::add);
+    Conversation busy = new Conversation(rig.shard, rig.memory.newAccount(), rig.channel, 1);
+    Conversation other = new Conversation(rig.shard, rig.memory.newAccount(), rig.channel, 2);
+    for (int i = 0; i < 100; i++) {
+      var _ = turns.await(busy, Turns.BYTES_IN_A_TURN);
+    }
+    var turn = turns.await(other, 100_000);
+
+    later.remove().run();
+    later.remove().run();
+
+    assertThat(turn).isDone();
+    assertThat(later).hasSize(1);
   }
 
   @Test

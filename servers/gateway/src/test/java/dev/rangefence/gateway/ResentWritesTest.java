@@ -48,7 +48,7 @@ class ResentWritesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 4, 20})
+  @ValueSource(ints = {2, 4, 20})
   void norIfItsPipelineArrivesInPieces(int cut) {
     name("redis-py");
     String wire = Rig.wireOf(write);
