@@ -1,6 +1,6 @@
 # Fronted reads stayed with a former primary
 
-Status: fixed. Tests: `FormerPrimariesTest`, the episode `thawed-primary` of `verify front`, and `model/front-primaries.pml`.
+Status: fixed, and [fixed again in another way](../the-successor-fences.md), which replaced all that follows. Tests: `FormerPrimariesTest`, the episode `thawed-primary` of `verify front`, and `model/front-primaries.pml`.
 
 An independent test promoted a standby, left the former primary running, and revoked a grant on the new one. The cache servers served the grant for as long as the test looked, and their health said "up".
 They never reopened a session that worked, and a former primary renews leases as well as any. The manual assumed "one primary at a time", which is just what a fail-over does not ensure.

@@ -81,7 +81,7 @@ public interface FrontedStore extends AutoCloseable {
   CompletableFuture<Standing> lease(ClusterId cluster);
 
   /** No lease and no read succeeds before this call. A later one replaces {@code register}. */
-  default void recordIn(Register register) {}
+  void recordIn(Register register);
 
   /** What would keep a fail-over from being followed, or from being safe. */
   default Optional<String> warning() {

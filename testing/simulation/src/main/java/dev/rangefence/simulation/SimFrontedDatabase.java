@@ -39,6 +39,7 @@ final class SimFrontedDatabase {
 
   private final List<Key> intents = new ArrayList<>();
   private final Map<SimProcess, Owners> servers = new LinkedHashMap<>();
+  private final Map<String, FrontedStore.Register> registers = new LinkedHashMap<>();
   private long lastGeneration = 1L << 62;
   private long generation = FrontedStore.NO_GENERATION;
   private CompletableFuture<Void> closed = CompletableFuture.completedFuture(null);
@@ -226,6 +227,10 @@ final class SimFrontedDatabase {
     return reply;
   }
 
+  FrontedStore.Register registerOf(String server) {
+    return requireNonNull(registers.get(server));
+  }
+
   FrontedStore storeOf(SimProcess process) {
     return new FrontedStore() {
       @Override
@@ -252,6 +257,11 @@ final class SimFrontedDatabase {
         }
         tally.add("fronted keys read together");
         return answer(() -> keys.stream().map(key -> valueOf(key)).toList());
+      }
+
+      @Override
+      public void recordIn(Register register) {
+        registers.put(process.name(), register);
       }
 
       @Override

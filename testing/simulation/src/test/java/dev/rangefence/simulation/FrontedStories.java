@@ -42,7 +42,7 @@ public final class FrontedStories {
 
   /**
    * Names a key that was read stale, or gives null. The story is "moves", "rounds", "restore",
-   * "silence" or "loss".
+   * "silence", "loss" or "record".
    */
   public static @Nullable String failureOf(String story, long seed) throws IOException {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
@@ -59,6 +59,9 @@ public final class FrontedStories {
     world.await(admin.create(false));
     world.await(admin.reserveFronted());
     world.runFor(Duration.ofSeconds(10));
+    if (story.equals("record")) {
+      return new PrimaryKeyStory(world, cluster, database).play();
+    }
     RangefenceClient client = Traffic.client(cluster, "reader");
     if (story.equals("loss")) {
       return loseACommit(client);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.mutation.Mutant;
 import java.io.IOException;
 import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -103,6 +105,25 @@ class FrontedTablesTest {
   void aValueIsJudgedByThePositionOfTheOneBeforeIt() throws IOException {
     assertCaughtBy(
         "loss", new Mutant("cache.keys.fronted.Unreplicated", "forget", CodeBuilder::return_));
+  }
+
+  @Test
+  void theRecordOfThePrimaryIsAskedOnlyOfItsOwner() throws IOException {
+    assertCaughtBy(
+        "record", new Mutant("cache.front.PrimaryKey", "readHere", CodeBuilder::return_));
+  }
+
+  @Test
+  void aLateWriteReplacesTheRecordOfThePrimary() throws IOException {
+    assertCaughtBy(
+        "record",
+        new Mutant(
+            "cache.front.PrimaryKey",
+            "checksOf",
+            code ->
+                code.invokestatic(
+                        ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true)
+                    .areturn()));
   }
 
   private static void assertCaughtBy(String story, Mutant mutant) throws IOException {

@@ -126,7 +126,7 @@ final class PrimaryKey implements FrontedStore.Register {
   public CompletableFuture<?> replace(Version version, Bytes value) {
     Transaction change =
         new Transaction(
-            List.of(new Transaction.KeyCheck(Fronted.PRIMARY, new Condition.IfVersion(version))),
+            checksOf(version),
             List.of(),
             List.of(new Change(Fronted.PRIMARY, value)),
             false);
@@ -137,6 +137,10 @@ final class PrimaryKey implements FrontedStore.Register {
                     new Request.Write(
                         epoch(), change, pong.time().plusNanos(TIMEOUT.toNanos()), true))
                 : CompletableFuture.completedFuture(reply));
+  }
+
+  private static List<Transaction.KeyCheck> checksOf(Version version) {
+    return List.of(new Transaction.KeyCheck(Fronted.PRIMARY, new Condition.IfVersion(version)));
   }
 
   private long epoch() {
