@@ -4,6 +4,8 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.NameQuery;
 import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.Identity;
@@ -11,6 +13,7 @@ import dev.rangefence.net.Loops;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.NettyServer;
+import dev.rangefence.net.internal.Tls;
 import dev.rangefence.node.security.UsersQuery;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,7 @@ public final class NodeHost implements Host, AutoCloseable {
   private final Map<String, HealthCheck> notes = new ConcurrentSkipListMap<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile Supplier<List<Address>> cacheServers = List::of;
+  private volatile BooleanSupplier takesUsers = () -> true;
   private volatile boolean started;
   private volatile boolean everReady;
   private volatile boolean draining;
@@ -55,6 +60,9 @@ public final class NodeHost implements Host, AutoCloseable {
     Gauge.builder("rangefence.node.ready", () -> about().state() == About.State.UP ? 1 : 0)
         .description("1 while the node passes its health checks")
         .register(meters);
+    // The cluster still needs a controller or a storage node that admits no user.
+    boolean servesUsers = identity().role() == Role.CACHE || identity().role() == Role.GATEWAY;
+    (servesUsers ? checks : notes).put("logins", Tls.of(security()).fence()::problem);
   }
 
   @Override
@@ -96,7 +104,13 @@ public final class NodeHost implements Host, AutoCloseable {
   public synchronized Server server() {
     if (server == null) {
       server =
-          NettyServer.bind(settings.listen(), identity(), network.affiliation(), security(), own);
+          NettyServer.bind(
+              settings.listen(),
+              identity(),
+              network.affiliation(),
+              security(),
+              this::takesUsersOf,
+              own);
       long files =
           ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
               .getMaxFileDescriptorCount();
@@ -106,9 +120,22 @@ public final class NodeHost implements Host, AutoCloseable {
       server.answer(
           UsersQuery.PROTOCOL,
           loop(),
-          (_, _) -> CompletableFuture.completedFuture(UsersQuery.InForce.under(security())));
+          (caller, question) ->
+              CompletableFuture.completedFuture(UsersQuery.answer(security(), caller, question)));
     }
     return server;
+  }
+
+  /**
+   * A storage node may have been down during a withdrawal, and can give a backup by itself. A cache
+   * server needs no such rule, since it serves no key before the controllers have welcomed it.
+   */
+  private boolean takesUsersOf(Protocol<?> protocol) {
+    boolean mayHaveMissedOne =
+        identity().role() == Role.STORAGE
+            && protocol.audience() == Protocol.Audience.MEMBERS
+            && !Tls.of(security()).fence().hasHeardController();
+    return !mayHaveMissedOne && takesUsers.getAsBoolean();
   }
 
   /** The host's own thread, for light work that belongs to no role. */
@@ -190,6 +217,17 @@ public final class NodeHost implements Host, AutoCloseable {
 
   public void markDraining() {
     draining = true;
+  }
+
+  /**
+   * For a server that the controllers do not always know, so that it could miss a withdrawal. If
+   * the condition is false now, the links of clients and gateways end. It holds only under TLS.
+   */
+  public synchronized void takeUsersWhile(BooleanSupplier condition) {
+    takesUsers = condition;
+    if (server != null && security().enabled() && !condition.getAsBoolean()) {
+      server.closeLinksOfUsers();
+    }
   }
 
   /** Runs the health checks, and describes the node. */

@@ -21,6 +21,9 @@ public final class Fronted {
   /** An ordinary stored key. It exists before any fronted row is served (F11). */
   public static final Key RESERVATION = Key.of("rangefence-fronts-sql-5f0c1b7e");
 
+  /** That key's value. */
+  public static final Bytes RESERVED = Bytes.utf8("keys under sql/ are fronted");
+
   /** An ordinary stored key, which names the one database that the cluster reads (F15). */
   public static final Key PRIMARY = Key.of("rangefence-fronted-primary-5f0c1b7e");
 

@@ -1,7 +1,6 @@
 package dev.rangefence.client.reads;
 
 import dev.rangefence.client.Delay;
-import dev.rangefence.client.Reason;
 import dev.rangefence.client.copies.Copy;
 import dev.rangefence.client.copies.Lookups;
 import dev.rangefence.client.links.Call;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *       always the answers' ages prove the snapshot, and this is the only round.
  *   <li>Otherwise the answers that may have ended too soon are confirmed: by their leases if they
  *       still hold, or else by asking again with their versions.
- *   <li>If keys have changed again, their owners are asked to pause writes from here on (S5).
+ *   <li>If several keys keep changing, their owners are asked to pause writes from here on (S5).
  * </ol>
  *
  * Only a {@code ProvisionalReader} sees an answer before the last round has ended.
@@ -223,6 +222,10 @@ public final class Query<T> extends AdmittedRead<T> {
     int heldBytes = set.value(slot).length();
     latestFrom = Math.max(latestFrom, fromNanos - startNanos);
     record(slot, version, value, fromNanos, call.trueUntilNanos(), group);
+    Churn churn = set.churn();
+    if (churn != null && !(call instanceof KeysCall keys && keys.isToDeputy())) {
+      churn.noteAge(slot, call.repliedNanos - fromNanos);
+    }
     answered(slot, (long) set.value(slot).length() - heldBytes, call);
   }
 
@@ -329,10 +332,6 @@ public final class Query<T> extends AdmittedRead<T> {
 
   /** Takes the clocks as they were once the last answer had arrived, the wall clock read last. */
   private void endRound(long nowNanos, long nowMillis) {
-    if (set.mayMixClusters(reads.clusterNumber())) {
-      fail(new Failure(Reason.UNAVAILABLE, "the cluster was created anew during the read"));
-      return;
-    }
     set.checkClocks(nowNanos, nowMillis);
     if (set.isContradicted() || set.isSnapshot() || confirmByLeases(nowNanos, nowMillis)) {
       deliver();
@@ -343,9 +342,10 @@ public final class Query<T> extends AdmittedRead<T> {
     if (round == 2) {
       reads.counters().secondRounds.increment();
     }
-    if (PauseRequests.areDue(round, nowNanos - startNanos)) {
+    Churn churn = set.churn();
+    if (churn != null && churn.needsPauses()) {
       pauses = pauses == null ? new PauseRequests(reads, future, startNanos) : pauses;
-      pauses.turnOn();
+      pauses.turnOnForChurn();
     }
     together = FrontedCall.startIfDue(reads, this);
     for (int slot = 0; slot < confirming.length; slot++) {

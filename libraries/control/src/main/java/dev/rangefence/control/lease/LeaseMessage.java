@@ -149,6 +149,10 @@ public sealed interface LeaseMessage {
   @Tag(70)
   record Fronts() implements LeaseMessage {}
 
+  /** Before the welcome to a closed cluster of version 0.6: which loaders may write (I9). */
+  @Tag(52)
+  record Birth(Token token) implements LeaseMessage {}
+
   /**
    * The controllers have committed this level for the instance of the latest {@link Ruled} (H8).
    */
@@ -181,7 +185,11 @@ public sealed interface LeaseMessage {
   record Assigned(long number, List<Interval> revoked, List<Grant> grants)
       implements LeaseMessage {}
 
-  /** Asks for {@link Prefetched} within {@code patience}, whether or not the copy is whole. */
+  /**
+   * Asks for {@link Prefetched} within {@code patience}, whether or not the copy is whole.
+   *
+   * @param from the server to copy from, or the receiver itself if it is to copy nothing
+   */
   @Tag(35)
   record Prefetch(Interval interval, CacheServer from, Duration patience) implements LeaseMessage {}
 

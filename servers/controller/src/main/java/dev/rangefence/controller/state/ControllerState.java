@@ -1,5 +1,7 @@
 package dev.rangefence.controller.state;
 
+import java.util.stream.Stream;
+import java.util.function.LongPredicate;
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.lease.Deed;
@@ -82,6 +84,7 @@ public final class ControllerState {
   private final EndedAdmissions endedAdmissions = new EndedAdmissions();
   private volatile WitnessState witnessState;
   private boolean fronts;
+  private Token birth = Token.NONE;
   private Effects effects = new Effects();
 
   ControllerState(Image image) {
@@ -248,6 +251,18 @@ public final class ControllerState {
     return version;
   }
 
+  /**
+   * The token above which these controllers began, at the founding or in the last recovery (I9). It
+   * is {@link Token#NONE} if the cluster's version was not yet 0.6 then.
+   */
+  public Token birth() {
+    return birth;
+  }
+
+  void restoreBirth(Token token) {
+    birth = token;
+  }
+
   public boolean sharderOn() {
     return sharderOn;
   }
@@ -264,6 +279,30 @@ public final class ControllerState {
 
   public EndedAdmissions endedAdmissions() {
     return endedAdmissions;
+  }
+
+  /**
+   * The commands that give rebuilt controllers what these alone know, and cannot work out again
+   * (I12). Each is harmless if it is applied twice.
+   *
+   * @param stopping tells the leases that are drained only because their servers are stopping
+   */
+  public List<Command> charter(LongPredicate stopping) {
+    List<Command> clauses = new ArrayList<>();
+    clauses.add(new Command.RaiseVersion(version));
+    clauses.add(new Command.SetClosed(closed));
+    clauses.add(new Command.SetSharder(sharderOn));
+    if (fronts) {
+      clauses.add(new Command.ReserveFronted());
+    }
+    if (version.isAtLeast(ClusterVersion.V0_6)) {
+      Stream<DrainedProcess> leased =
+          holders().stream()
+              .filter(holder -> holder.drained() && !stopping.test(holder.id()))
+              .map(DrainedProcess::of);
+      clauses.add(new Command.SetDrained(Stream.concat(drainedProcesses.stream(), leased).toList()));
+    }
+    return clauses;
   }
 
   Effects apply(Command command) {
@@ -308,6 +347,10 @@ public final class ControllerState {
       case Command.Drain drain ->
           holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
       case Command.SetSharder sharder -> sharderOn = sharder.on();
+      case Command.SetDrained(List<DrainedProcess> processes) -> {
+        drainedProcesses.clear();
+        drainedProcesses.addAll(processes);
+      }
       case Command.SetClosed(boolean on) -> closed = on;
       case Command.ReserveFronted _ -> {
         fronts = true;
@@ -366,6 +409,7 @@ public final class ControllerState {
       notes.barred.clear();
       doubts.set(List.of(), lastToken);
       targetRanges = 0;
+      birth = version.isAtLeast(ClusterVersion.V0_6) ? reset.above() : Token.NONE;
       begin(reset.ranges(), reset.sharder());
       witnessState =
           new WitnessState(witnessState.cluster(), false, witnessState.vouchedTerm(), null);

@@ -253,7 +253,9 @@ final class Episodes {
     cluster.killAll();
     updateQuietPairs();
     cluster.nodes().forEach(LocalNode::wipe);
-    cluster.foundAsHeir();
+    cluster.found();
+    readers.restartClients();
+    client.restart();
     cluster.admin().reserveFronted().join();
     try (RangefenceClient newcomer = cluster.newClient()) {
       ClusterId id = ClusterId.parse(cluster.access().clusterId().orElseThrow());
