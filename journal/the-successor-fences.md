@@ -57,6 +57,7 @@ Safety needs only the record and the wait. But a cluster that went back to a for
 ## Wrong guesses
 
 - A trigger for rows is no fence. A `DELETE` of a grant that the successor never got changes no row and returns, while the cache still shows the grant. The trigger that each part already had for `TRUNCATE` now fires for every statement.
+- `DISABLE TRIGGER` took the fence away with the other triggers. The event trigger now enables that one again.
 - The fence stopped the subscription that fills a blue/green copy. A subscription may now write a database that came from a dump, but not a promoted standby.
 - The new SQL took the statement of `front setup` past the 128 KiB that Linux allows one argument, so `psql -c` failed. It now leaves out its comments, and has 112 kB.
 - A health line for each host that did not answer would have raised an alert for every standby that is down. Only a host that runs and lets no login succeed gets one.

@@ -9,7 +9,7 @@ An independent test of 0.5.0 promoted standbys under real processes, revoked a g
 | The successor is down, the former primary has rebooted, and a cache server restarts | No end | Only a process's memory knew of the promotion, and only if the timeline rose | `aRestartedServerDoesNotUseARestartedFormerPrimary` |
 | The standby's certificate or password is wrong | No end | A login that failed in the driver passed for a host that is down | `aSuccessorThatIsOutOfReachTakesNoWrite`, `aStandbyWhoseLoginFailsInTheDriverIsReported` |
 | A partition hides the successor | No end | It looked like a dead standby. The manual called that an assumption | `aSuccessorThatIsOutOfReachTakesNoWrite` |
-| The table is paused, or the key is long | 0.26 s | Such commits did not wait for a closing | `aPausedTableIsFencedToo` |
+| The table is paused, or the key is long | 0.26 s | Such commits did not wait for a closing | `aTableThatIsReadFromTheDatabaseIsFencedToo` |
 | A distant standby restarts just before | 2 s | Its kept session had ended, and a login took too long | `theReleaseComesOnlyOnceNoServerCanAnswerFromThePredecessor` |
 | A new server is nearer to the former primary | Until its first login at the other | It waited only 250 ms for further hosts | The same, and `aNewServerWaitsForTheHostOfThePredecessor` |
 

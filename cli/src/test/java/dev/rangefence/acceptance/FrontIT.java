@@ -17,6 +17,12 @@ import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.node.ReservedPorts;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +119,27 @@ class FrontIT {
       database.crash();
       cli.ok("front", "release", "--without-cluster");
       database.psql("update t set n = 2");
+    }
+  }
+
+  @Test
+  void aCommandLeavesNoSettingInThePoolersSession() throws Exception {
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    Installed.require(Files.exists(Path.of("/usr/sbin/pgbouncer")), "PgBouncer");
+    try (ApplicationDatabase database = new ApplicationDatabase()) {
+      Process pooler = database.startPooler();
+      String url =
+          database.primaryUrl().replaceFirst(":[0-9]+/", ":" + database.poolerPort() + "/");
+      try {
+        Eventually.passes(() -> Cli.rangefence().ok("front", "status", "--front", url));
+        try (Connection next = DriverManager.getConnection(url);
+            Statement statement = next.createStatement();
+            ResultSet row = statement.executeQuery("show statement_timeout")) {
+          assertThat(row.next() ? row.getString(1) : null).isEqualTo("0");
+        }
+      } finally {
+        pooler.destroyForcibly().waitFor();
+      }
     }
   }
 

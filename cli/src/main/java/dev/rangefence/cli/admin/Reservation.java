@@ -42,10 +42,7 @@ final class Reservation {
       admin.reserveFronted().join();
       late = first ? storedKey(target) : null;
     } catch (CompletionException | ReadException | CommandFailure e) {
-      throw new CommandFailure(
-          Exit.UNKNOWN,
-          HALF_DONE + Causes.unwrap(e).getMessage(),
-          e);
+      throw new CommandFailure(Exit.UNKNOWN, HALF_DONE + Causes.unwrap(e).getMessage(), e);
     }
     if (late != null) {
       throw new CommandFailure(

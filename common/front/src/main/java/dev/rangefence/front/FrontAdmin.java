@@ -346,7 +346,8 @@ public final class FrontAdmin implements AutoCloseable {
    */
   private void begin() throws SQLException {
     session.query(
-        "begin; set local lock_timeout = '5s'; set local statement_timeout = '60s'",
+        "begin; set local lock_timeout = '5s'; set local statement_timeout = '60s';"
+            + " set local exit_on_error = off",
         executed -> {
           executed.getConnection().setNetworkTimeout(Runnable::run, SILENCE_MILLIS);
           return true;

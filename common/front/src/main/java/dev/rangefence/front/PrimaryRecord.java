@@ -99,7 +99,11 @@ final class PrimaryRecord {
       throws SQLException {
     Recorded former = before.recorded();
     if (sight.hasFence()) {
-      call(database, "nominate(?, ?)", before.cluster(), former == null ? sight.run() : former.run());
+      call(
+          database,
+          "nominate(?, ?)",
+          before.cluster(),
+          former == null ? sight.run() : former.run());
     }
     Recorded next =
         new Recorded(

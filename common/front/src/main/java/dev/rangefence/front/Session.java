@@ -129,9 +129,12 @@ final class Session implements AutoCloseable {
       logins++;
       sight = null;
       try {
-        // Below the usual deadlock_timeout, so that this session gives way and no migration does.
-        run("set lock_timeout = '500ms'; set statement_timeout = '8s'");
-        run("set exit_on_error = off"); // Our functions catch errors of their own.
+        // A pooler would hand its session, with these settings, to somebody else.
+        if (Primary.hasOwnSession(open)) {
+          // Below the usual deadlock_timeout, so that this session gives way and no migration does.
+          run("set lock_timeout = '500ms'; set statement_timeout = '8s'");
+          run("set exit_on_error = off"); // Our functions catch errors of their own.
+        }
         if (checksSchemas) {
           Schemas.check(this);
         }

@@ -40,7 +40,8 @@ final class Visits implements AutoCloseable {
     final Thread thread;
 
     Visitor(String host, Register register) {
-      thread = Thread.ofPlatform().name("front-visit").daemon().unstarted(() -> run(host, register));
+      thread =
+          Thread.ofPlatform().name("front-visit").daemon().unstarted(() -> run(host, register));
     }
 
     private void run(String host, Register register) {

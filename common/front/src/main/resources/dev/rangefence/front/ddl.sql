@@ -77,6 +77,19 @@ begin
   end loop;
 end $$;
 
+-- A table whose triggers are disabled is read from the database, which must be the one that takes its writes (F14).
+create function keep_fence(part oid) returns void language plpgsql as $$
+declare
+  called name;
+begin
+  for called in select tgname from pg_trigger, fronted f
+      where tgrelid = part and tgfoid = trigger_function(f) and tgtype = 62 and tgenabled <> 'A' loop
+    perform run_ddl(format('alter table only %s enable always trigger %I', part::regclass, called));
+  end loop;
+exception when others then
+  raise warning '% takes writes on a new primary at once, until "rangefence front resume": %', part::regclass, sqlerrm;
+end $$;
+
 -- A snapshot goes on showing a row that another transaction has replaced, as a GRANT does, whatever this
 -- one then does to the new row. The shape has the versions of columns and triggers, but not of these.
 create function snapshot_may_hide_ddl() returns boolean language plpgsql as $$
@@ -179,4 +192,7 @@ begin
     where command_tag in ('CREATE TABLE', 'ALTER TABLE') and classid = 'pg_class'::regclass
       and exists (select from pg_trigger where tgrelid = part and starts_with(tgname, 'rangefence_')
         group by tgfoid having count(*) = 1);
+  perform keep_fence(part) from pg_event_trigger_ddl_commands(), tree(objid) part
+    where command_tag = 'ALTER TABLE' and classid = 'pg_class'::regclass
+      and exists (select from pg_trigger where tgrelid = part and tgtype = 62 and tgenabled <> 'A');
 end $$;

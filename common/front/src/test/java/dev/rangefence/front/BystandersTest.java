@@ -71,7 +71,9 @@ final class BystandersTest extends Stage {
     second.run("begin");
     second.run(Schemas.guardFor("owner"));
     boolean waitedUnderTheLock =
-        second.text("select 1 where current_setting('rangefence_front.outwaited', true) <> ''").isPresent()
+        second
+                .text("select 1 where current_setting('rangefence_front.outwaited', true) <> ''")
+                .isPresent()
             && isLocked("grants");
     second.run("commit");
     assertThat(waitedUnderTheLock).isFalse();

@@ -144,9 +144,15 @@ final class FormerPrimariesTest extends Stage {
     assertThat(standing().generation()).isNotZero();
   }
 
-  @Test
-  void aPausedTableIsFencedToo() throws Exception {
-    admin.pause("acl");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select rangefence_front.pause('acl')",
+        "alter table grants disable trigger user",
+        "alter table grants set unlogged"
+      })
+  void aTableThatIsReadFromTheDatabaseIsFencedToo(String cause) throws Exception {
+    owner.run(cause);
     standby.close();
     standby = newStandby("paused");
     standby.promote();
@@ -159,7 +165,8 @@ final class FormerPrimariesTest extends Stage {
       value = "a table with no trigger runs none of our code, and is read from the database",
       withExceptions = AssertionError.class)
   void aTableThatWasMadeAnewIsFencedToo() throws Exception {
-    owner.run("create table next (like grants); drop table grants; alter table next rename to grants");
+    owner.run(
+        "create table next (like grants); drop table grants; alter table next rename to grants");
     standby.close();
     standby = newStandby("anew");
     standby.promote();

@@ -73,11 +73,12 @@ final class LostCommitsTest extends Stage {
         assertThat(probes()).isEqualTo(before + 1);
 
         first =
-            keep(ofANewCluster(new FrontedDatabase(
-                    url("owner"),
-                    false,
-                    new StandbyWait(Duration.ofHours(1)),
-                    SystemClock.INSTANCE)))
+            keep(ofANewCluster(
+                    new FrontedDatabase(
+                        url("owner"),
+                        false,
+                        new StandbyWait(Duration.ofHours(1)),
+                        SystemClock.INSTANCE)))
                 .fill(Key.of("sql/acl/1"));
         while (!first.isDone() && probes() < before + 4) {
           superuser.run("select pg_sleep(0.005)");

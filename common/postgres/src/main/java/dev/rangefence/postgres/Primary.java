@@ -46,6 +46,11 @@ public final class Primary {
     hosts.startWith(names.indexOf(host));
   }
 
+  /** False if a connection of {@link #source} leads to a pooler. */
+  public static boolean hasOwnSession(Connection connection) throws SQLException {
+    return SessionSettings.hasOwnSession(connection);
+  }
+
   public static String hostOf(Connection connection) throws SQLException {
     return Hosts.nameOf(connection);
   }

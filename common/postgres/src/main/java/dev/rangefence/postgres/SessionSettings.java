@@ -71,7 +71,7 @@ final class SessionSettings {
     return query.getResultSet();
   }
 
-  private static boolean hasOwnSession(Connection connection) throws SQLException {
+  static boolean hasOwnSession(Connection connection) throws SQLException {
     return connection.unwrap(PGConnection.class).getPrepareThreshold() > 0;
   }
 }

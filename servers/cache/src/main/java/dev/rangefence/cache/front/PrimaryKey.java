@@ -115,7 +115,9 @@ final class PrimaryKey implements FrontedStore.Register {
             var _ =
                 fromOwner.whenComplete((hit, _) -> {
                   if (hit == null) {
-                    result.completeExceptionally(StoreUnavailable.unreachable(why.cause().isEmpty() ? "storage does not answer" : why.cause()));
+                    result.completeExceptionally(
+                        StoreUnavailable.unreachable(
+                            why.cause().isEmpty() ? "storage does not answer" : why.cause()));
                   }
                 });
           }
@@ -126,10 +128,7 @@ final class PrimaryKey implements FrontedStore.Register {
   public CompletableFuture<?> replace(Version version, Bytes value) {
     Transaction change =
         new Transaction(
-            checksOf(version),
-            List.of(),
-            List.of(new Change(Fronted.PRIMARY, value)),
-            false);
+            checksOf(version), List.of(), List.of(new Change(Fronted.PRIMARY, value)), false);
     return call(new Request.Ping())
         .thenCompose(reply ->
             reply instanceof Reply.Pong pong

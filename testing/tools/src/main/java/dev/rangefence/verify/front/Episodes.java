@@ -1,21 +1,17 @@
 package dev.rangefence.verify.front;
 
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.cluster.ClientRegister;
-import dev.rangefence.core.link.ClusterId;
-import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.cluster.ApplicationDatabase;
-import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.cluster.ClientRegister;
-import dev.rangefence.core.link.ClusterId;
-import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.cluster.ApplicationDatabase.FormerPrimary;
+import dev.rangefence.cluster.ClientRegister;
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.front.FrontAdmin;
+import dev.rangefence.net.internal.SystemClock;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
