@@ -79,5 +79,6 @@ The code did not shrink: choosing an heir and the SQL of the fence are longer th
 - **Commits on a former primary** after its successor's release are not shown. A server that sees it fails its reads, but one that is cut off from it cannot. A database cannot tell a cluster that has left from one that is down, and commits must go on while it is down.
 - **`--without-cluster` is the operator's word.** So is a copy that was released by hand and then takes over the address without a restart.
 - **A table with no triggers** runs none of our code. We could refuse its reads, which would fail them after every migration that swaps a table. We could have the event trigger arm it, but a restore then makes the same trigger again and fails. It is in the README.
+- **`COMMIT PREPARED`** runs none of our code. The predecessor could refuse to answer for keys that a prepared transaction holds, but a paused table notes no keys, and every two-phase commit would delay reads. We did not build that. It is in the README.
 - **Commits that the successor lacks** are shown until the cluster has moved: [a hit asks nobody](bugs/a-lost-commit-is-still-read.md).
 - Storage that is rolled back, and accepted, may bring an older record. It names a run that has ended, unless that former primary has run all along.

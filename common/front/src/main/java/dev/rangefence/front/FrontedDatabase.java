@@ -76,7 +76,10 @@ public final class FrontedDatabase implements FrontedStore {
             }
             visits.hurry();
             StoreUnavailable failure = failure(leaseSession, e);
-            cutOff = PSQLState.isConnectionError(e.getSQLState()) ? failure : null;
+            boolean isCutOff =
+                PSQLState.isConnectionError(e.getSQLState())
+                    || Succession.HELD_BACK.equals(e.getSQLState());
+            cutOff = isCutOff ? failure : null;
             throw failure;
           }
         },
@@ -150,12 +153,14 @@ public final class FrontedDatabase implements FrontedStore {
     return new Standing(row.getLong("generation"), kept, problems);
   }
 
-  /** What a reader is told. Unless it asked for something wrong, the session starts afresh. */
+  /** What a reader is told. The session starts afresh, unless it is known to be sound. */
   static StoreUnavailable failure(Session session, SQLException error) {
     if (Session.isRejection(error)) {
       return StoreUnavailable.rejected(Session.describe(error));
     }
-    session.close();
+    if (!Succession.HELD_BACK.equals(error.getSQLState())) {
+      session.close();
+    }
     return StoreUnavailable.unreachable(Session.describe(error));
   }
 

@@ -30,6 +30,9 @@ import javax.net.ssl.SSLException;
 final class Succession {
   private static final Logger LOG = Log.named(Succession.class.getName());
 
+  /** The state of an error after which the session stays open, so that it can retire its run. */
+  static final String HELD_BACK = "08RF1";
+
   /** The states of a server that stops, crashes or starts, and of one that lacks the database. */
   private static final Set<String> NO_DATABASE = Set.of("57P01", "57P02", "57P03", "3D000");
 
@@ -86,8 +89,10 @@ final class Succession {
       heirs = heirs(record.read());
     }
     Optional<String> objection = heirs.objection();
-    if (objection.isPresent() || !heirs.isRecorded(session.sight())) {
+    if (!heirs.isRecorded(session.sight())) {
       throw Session.unavailable(objection.orElse(heirs.whyNoneIsRead()));
+    } else if (objection.isPresent()) {
+      throw new SQLException(objection.get(), HELD_BACK);
     }
   }
 

@@ -187,7 +187,7 @@ create function remove(wanted text) returns void language plpgsql set search_pat
 declare
   f fronted := named(wanted);
 begin
-  perform suspend();
+  perform await_release(), suspend(); -- With the last name gone, the event triggers would not wait.
   if exists (select from pg_class c join pg_namespace n on n.oid = c.relnamespace
       where nspname = f.schema_name and relname = f.table_name and relkind in ('r', 'p')
         and has_schema_privilege(n.oid, 'usage') and has_table_privilege(c.oid, 'update, delete, truncate')) then

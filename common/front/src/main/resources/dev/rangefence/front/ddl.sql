@@ -115,7 +115,9 @@ begin
       from pg_class where oid = part) is not true);
 end $$;
 
--- Suspends, and says so, if DDL on these relations has changed the shape. Null stands for any relation.
+-- Suspends if DDL on these relations has changed the shape. Null stands for any relation. It returns false
+-- if the DDL cannot concern a fronted table. Otherwise it first waits for the release, since a table that is
+-- read from the database has no shape.
 --
 -- It compares the shape with the one that the generation was opened on, which no snapshot hides. So a
 -- transaction whose snapshot is too old to show a fronted table finds a difference too. While none is
@@ -138,8 +140,9 @@ begin
       if to_regnamespace('rangefence_guard') is null then return false; end if;
       raise;
   end;
-  if state() > 0 and shape() = opened('shape') and not snapshot_may_hide_ddl() then return false; end if;
-  perform await_release(), suspend();
+  if not is_released() and exists (select from fronted) then perform await_release(); end if;
+  if state() > 0 and shape() = opened('shape') and not snapshot_may_hide_ddl() then return true; end if;
+  perform suspend();
   return true;
 end $$;
 

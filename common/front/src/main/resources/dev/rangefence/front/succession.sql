@@ -51,11 +51,13 @@ begin
 end $$;
 
 -- A subscription fills a copy that was loaded from a dump long before that takes its original's place.
+-- Another may then keep the retired original up to date.
 create function await_release_of_rows() returns void language plpgsql as $$
 begin
   if is_released() then return; end if;
   if exists (select from pg_stat_get_subscription(null) where pid = pg_backend_pid())
-      and pg_sequence_last_value('lineage') >> 32 is distinct from ({origin}) >> 32 then
+      and (pg_sequence_last_value('lineage') >> 32 is distinct from ({origin}) >> 32
+        or pg_sequence_last_value('released') = -1) then
     return;
   end if;
   perform await_release();

@@ -153,6 +153,7 @@ final class FormerPrimariesTest extends Stage {
       })
   void aTableThatIsReadFromTheDatabaseIsFencedToo(String cause) throws Exception {
     owner.run(cause);
+    reopen();
     standby.close();
     standby = newStandby("paused");
     standby.promote();
@@ -186,6 +187,44 @@ final class FormerPrimariesTest extends Stage {
     assertFenced(server, REVOKE);
     visit(serverAt(server.port()), server.port());
     owner.run(REVOKE);
+  }
+
+  @Test
+  void aPartitionThatIsAddedDuringAPauseIsFencedToo() throws Exception {
+    owner.run("create table parts(id int) partition by list (id)");
+    addAllColumns("parts", "parts", List.of("id"));
+    admin.pause("parts");
+    reopen();
+    owner.run("create table part partition of parts default");
+    standby.close();
+    standby = newStandby("parts");
+    standby.promote();
+    assertFenced(standby, "delete from part");
+    assertFenced(standby, "drop table part");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "COMMIT PREPARED fires no trigger",
+      withExceptions = AssertionError.class)
+  void aTransactionThatWasPreparedAtThePredecessorIsFencedToo() throws Exception {
+    write(owner, "begin; " + REVOKE + "; prepare transaction '" + databaseName + "'");
+    standby.close();
+    standby = newStandby("prepared");
+    owner.run("rollback prepared '" + databaseName + "'");
+    standby.promote();
+    assertFenced(standby, "commit prepared '" + databaseName + "'");
+  }
+
+  @Test
+  void withNoTableFrontedNoDdlWaitsButTheLastRemoveDoes() throws Exception {
+    standby.promote();
+    assertFenced(standby, "select rangefence_front.remove('acl')");
+    standby.close();
+    admin.remove("acl");
+    standby = newStandby("empty");
+    standby.promote();
+    at(standby).run("create type level as enum ('a'); alter type level rename to grade");
   }
 
   @Test
@@ -265,7 +304,13 @@ final class FormerPrimariesTest extends Stage {
   void aNameThatMovesIsFollowedAndItsFormerPrimaryTakesNoMoreWrites() throws Exception {
     warmUp(name.port());
     name.moveTo(standby.port());
-    promoteAndRevoke(cache, name.port());
+    standby.promote();
+    register.setReachable(false);
+    visit(cache, name.port());
+    register.setReachable(true);
+    assertThatThrownBy(this::standing).hasMessageContaining("another primary");
+    visit(cache, name.port());
+    at(standby).run(REVOKE);
     assertFollows("none");
     assertFenced(server, REVOKE);
 
