@@ -64,7 +64,14 @@ Safety needs only the record and the wait. But a cluster that went back to a for
 
 ## What it costs
 
-COSTS
+Real processes on four busy cores, PostgreSQL 15, two cache servers, one run for each store. The first write to a fronted table after a restart of the database took:
+
+| | Own storage | The store in the same database |
+|---|---|---|
+| 0.5.0, one restart | 0.51 s | 0.36 s |
+| Now, three restarts | 2.37 to 2.51 s | 2.60 to 2.79 s |
+
+No read through the gateway failed in either run, which also went from 0.5.0 to this build one server at a time, and back.
 
 - While the cluster is down, a restart or a fail-over stops writes to fronted tables until `front release --without-cluster`. A copy for tests needs that after each start.
 - A second cluster refuses the keys of a database that another has. It could not be fresh, since no release waits for it.

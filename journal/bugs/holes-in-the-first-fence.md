@@ -1,6 +1,6 @@
 # Holes in the first version of the fence
 
-Status: fixed, but for the last two rows. Tests: `FormerPrimariesTest`.
+Status: fixed, but for the last three rows. Tests: `FormerPrimariesTest`.
 
 An independent test tried [the fence](../the-successor-fences.md) on real processes before its release.
 
@@ -11,6 +11,7 @@ An independent test tried [the fence](../the-successor-fences.md) on real proces
 | Between `front setup` and `front add`, a restart made `ALTER TYPE` fail for good | No server releases a database before its cluster fronts anything | DDL waits only while a table is fronted (`withNoTableFrontedNoDdlWaitsButTheLastRemoveDoes`) |
 | After a blue/green switch, the subscription that keeps blue up to date failed | Blue's release had been taken back | A subscription may write such a database. No test has one there |
 | The subscription of a green that began as a copy of the disk fails | It looks like a promoted subscriber, whose rows no cache would see | It stays refused, and the manual has the steps |
+| After a restart, the application's pool took every connection, and all writes failed | A release needs a login | It stays, and the manual says to keep connections free |
 | `COMMIT PREPARED` on an unreleased successor left 1,359 reads stale | It fires no trigger | Open, marked, and in the README |
 
 We also found by reading that a server closed its lease's session when it saw an heir, and so could no longer retire the predecessor. It now keeps that session.

@@ -198,7 +198,7 @@ final class Readers implements AutoCloseable {
   private boolean logsIn(Session session, List<Read> batch)
       throws SQLException, InterruptedException {
     try {
-      session.login();
+      session.sight();
       return true;
     } catch (SQLException e) {
       if (sessions.stream().noneMatch(Session::isOpen)) {

@@ -197,5 +197,5 @@ begin
         group by tgfoid having count(*) = 1);
   perform keep_fence(part) from pg_event_trigger_ddl_commands(), tree(objid) part
     where command_tag = 'ALTER TABLE' and classid = 'pg_class'::regclass
-      and exists (select from pg_trigger where tgrelid = part and tgtype = 62 and tgenabled <> 'A');
+      and (select bool_or(tgtype = 62 and tgenabled <> 'A') from pg_trigger where tgrelid = part);
 end $$;
