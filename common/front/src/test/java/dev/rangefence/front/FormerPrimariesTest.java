@@ -204,9 +204,7 @@ final class FormerPrimariesTest extends Stage {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "COMMIT PREPARED fires no trigger",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "COMMIT PREPARED fires no trigger", withExceptions = AssertionError.class)
   void aTransactionThatWasPreparedAtThePredecessorIsFencedToo() throws Exception {
     write(owner, "begin; " + REVOKE + "; prepare transaction '" + databaseName + "'");
     standby.close();
