@@ -37,6 +37,7 @@ The positions belong to cache servers.
 
 A copy of the controllers' disks from just before `sharder off` agreed with storage, since no token had been issued in between. Its leader would have written the older charter over the newer.
 We first meant to merge the two, which needs a rule for each fact, and has none for a switch. Instead a change takes a token and stakes it, as a change of voters does. The copy then halts, and its recovery reads the charter.
+Our first stake was the very next token, and the copy rebuilt itself unasked: controllers take storage that is exactly one token ahead for an old release's unfinished move. A stake now skips one.
 
 ### What waits
 
@@ -61,3 +62,4 @@ After an accepted loss the copy is written as soon as a guard is in. Cache serve
 
 Two tests had to change. `OpeningTest`'s copy from just before the opening now halts, so that story cuts the controllers from storage while they open.
 `WitnessTest.aServerThatIsWelcomedAndThenSilentKeepsItsRangesForThatTerm` knew the welcome by a lease with 1.4 s left, which depended on when the held greeting had been sent. Founding takes a little longer now, which moved that moment. It waits for the welcome itself.
+The simulation no longer caught a leader that believes an old copy's "closed", in 300 seeds, since the stake halts that copy first. That planted bug now takes the stake away too.

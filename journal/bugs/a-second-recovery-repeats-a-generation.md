@@ -9,4 +9,4 @@ The wall clock would do too, but not if it is set back. The highest token would,
 
 **Test.** `LostDisksStoriesTest.aTabletThatIsGivenUpTwiceGetsANewerRouteEachTime`.
 
-**Left.** The nodes hear of the skipped ids with their next reports. A first try at the test lost the controllers again before that, and still got one generation twice. A real recovery serves nothing for 13 s after that step.
+**Left.** The nodes hear of the skipped ids with their next reports. At first the test passed without the fix, since the heir had passed a tablet on, and so shown its generation to others. Another try lost the controllers again before that, and still got one generation twice. A real recovery serves nothing for 13 s after that step.

@@ -101,6 +101,6 @@ Marks are created on condition that they are absent, so of two runs at once at m
 
 **Cost.** A job that imports the same lines on purpose needs `--again`. So does any import of lines with no version through a cache server of 0.5.0. A pipe is always copied first. Each import leaves up to 64 empty keys. A load hashes each entry once more, which was not timed.
 
-**Left.** A file that shares only a few lines with an earlier, large one can pass. Earlier releases left no marks, and a restored cluster has none.
+**Left.** A file that shares only a few lines with an earlier, large one can pass, which `LineSampleTest` marks. Earlier releases left no marks, and a restored cluster has none.
 
 **Tests.** `OvertakenImportIT.aSecondRunIsRefusedInAnyOrderAndByAnyWayUnlessItIsMeant`, `ofTwoRunsAtOnceOnlyOneWrites` and `ifAbsentUndoesNoDelete`, which replaces the marked test.

@@ -3,10 +3,12 @@ package dev.rangefence.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cache.owner.Openness;
+import dev.rangefence.control.admin.ImportMarks;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
@@ -140,6 +142,35 @@ final class ClosedClusterTest extends Story {
     assertThat(refusalOf(client.put(hidden, "v"))).isEqualTo(Refusal.FORBIDDEN);
     committed(client.put("{rangefence-gateway:mine}", "v"));
     assertThat(refusalOf(gateway.put(hidden, "v"))).isEqualTo(Refusal.FORBIDDEN);
+  }
+
+  @Test
+  void aLoaderThatBeganUnderOtherControllersWritesNothing() {
+    RawClient current = loaderBornAt(Token.NONE);
+    RawClient late = loaderBornAt(new Token(7));
+
+    committed(current.put("k", "v"));
+
+    assertThat(await(late.put("other", "v")))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, no -> assertThat(no.cause()).isEqualTo(Loading.SUPERSEDED));
+  }
+
+  @Test
+  void aUserWithPrefixesMaySetAnImportsMarkButStoreNothingInIt() {
+    a.owner().openness = Openness.OPEN;
+    client.restrictTo("mine/");
+    String mark = ImportMarks.of(7).toUtf8();
+
+    committed(client.put(mark, ""));
+
+    assertThat(refusalOf(client.put(mark, "v"))).isEqualTo(Refusal.FORBIDDEN);
+    assertThat(refusalOf(client.put(mark + "x", ""))).isEqualTo(Refusal.FORBIDDEN);
+    assertThat(refusalOf(client.put("imported", ""))).isEqualTo(Refusal.FORBIDDEN);
+  }
+
+  private RawClient loaderBornAt(Token birth) {
+    return new RawClient(world.process(Loading.clientName(birth), Role.CLIENT), "a", a.clock());
   }
 
   private Refusal refusalOf(CompletableFuture<CacheMessage> reply) {
