@@ -148,7 +148,9 @@ class PaceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a range's load counts operations, and not bytes", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a range's load counts operations, and not bytes",
+      withExceptions = AssertionError.class)
   void aKeyThatSwampsAnyServerWithFewOperationsCostsOnlyOneServerItsRanges() {
     for (int second = 0; second < 40; second++) {
       Owner owner = cluster.ownerAt(POSITION);

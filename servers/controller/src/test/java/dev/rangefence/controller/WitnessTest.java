@@ -15,7 +15,6 @@ import dev.rangefence.controller.witness.SoleFounder;
 import dev.rangefence.controller.witness.StorageNodeSurvey;
 import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;

@@ -7,8 +7,8 @@ import java.util.Map;
  * Tells from the changes that one read has seen which pauses of writes can help it (S5).
  *
  * <p>One key that changes all the time needs none, since the others only have to reach past its
- * arrival ({@link Spans}). Nor does a single change of a second key. So pauses are due once the keys
- * beside the busiest have changed twice, and even then the busiest is spared, unless there are
+ * arrival ({@link Spans}). Nor does a single change of a second key. So pauses are due once the
+ * keys beside the busiest have changed twice, and even then the busiest is spared, unless there are
  * several others or the one goes on changing.
  */
 final class Churn {
