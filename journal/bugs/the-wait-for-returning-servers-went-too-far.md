@@ -1,6 +1,6 @@
 # The wait for returning servers went too far, and a heavy key wanders
 
-An independent test found these three in [the new placement of ranges](../ranges-go-where-there-is-room.md), before it was merged. None is in 0.5.0.
+An independent test found these in [the new placement of ranges](../ranges-go-where-there-is-room.md), before it was merged.
 
 ## Each further death began the wait anew
 
@@ -14,6 +14,11 @@ The controllers count orderly stops, so that a new leader knows how many servers
 We considered giving the count a time, but a replayed log would stamp it anew. The command needs version 0.6, so until `finish-upgrade` the needless wait can still happen.
 
 `RestartTest` has `aFurtherDeathDoesNotProlongTheWait` and `aNewLeaderDoesNotAwaitServersThatLeftLongAgo`.
+
+## Two cases that the fixes had missed
+
+- **A sharder's moves passed the cap.** After a restart, `churn` lifted the first two servers back from 1.2 to 1.7 shares, since only the grants of vacant ranges knew the cap. While ranges are kept back, a move to a server with its share now waits (`RestartTest.anotherShardersMovesGiveTheFirstOnesBackNoMore`).
+- **Drained servers shielded a slow one.** Most servers must have room before one loses ranges, and two drained servers of five counted as having none. The slow one then failed 10 to 24% of the queries. They no longer count (`PaceTest.drainedServersDoNotShieldIt`).
 
 ## A heavy key is passed on, and this is open
 

@@ -104,6 +104,20 @@ class PaceTest {
   }
 
   @Test
+  void drainedServersDoNotShieldIt() {
+    cluster.owners.entrySet().stream()
+        .filter(each -> !each.getValue().equals(slow))
+        .limit(2)
+        .forEach(each -> cluster.admin.drain(each.getKey()));
+    cluster.runFor(seconds(10));
+    int before = ranges();
+
+    carryAtMost(0, 10);
+
+    assertThat(ranges()).isLessThan(before / 2);
+  }
+
+  @Test
   void oneStallMovesNothing() {
     slow.lag = LATE;
     cluster.runFor(seconds(1.8));

@@ -133,6 +133,19 @@ class RestartTest {
   }
 
   @Test
+  void anotherShardersMovesGiveTheFirstOnesBackNoMore() {
+    kill(names);
+    bringBack(names.subList(0, 2), 2);
+
+    for (long i = 0; i < 100; i++) {
+      cluster.admin.move(i * (Long.MAX_VALUE / 100), names.getFirst());
+      watch(0.1);
+    }
+
+    assertThat(most).isBetween(SHARE, SHARE * 3 / 2);
+  }
+
+  @Test
   void aFurtherDeathDoesNotProlongTheWait() {
     kill(names.subList(0, 4));
     cluster.runFor(seconds(4));

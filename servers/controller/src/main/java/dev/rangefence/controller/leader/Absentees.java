@@ -47,6 +47,7 @@ final class Absentees {
   /** Since when ranges have been kept from servers that could take them, over all waits. */
   private @Nullable Long keptSinceNanos;
 
+  private boolean awaited;
   private boolean forgetting;
 
   Absentees(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
@@ -77,6 +78,7 @@ final class Absentees {
     }
     if (!anyVacant || present == 0) {
       keptSinceNanos = null;
+      awaited = false;
     }
     if (present >= usual
         || (whole && (usualNanos == null || leaderTerm.passed(MEMORY, usualNanos)))) {
@@ -112,6 +114,17 @@ final class Absentees {
 
   /** Whether to keep ranges back, now that some are vacant and so many servers could take them. */
   boolean areAwaited(int heirs) {
+    awaited = mustAwait(heirs);
+    return awaited;
+  }
+
+  /** Whether a server has its usual share, while ranges are being kept back for the others. */
+  boolean hasEnough(ServerRecord server) {
+    int ranges = state.ranges().ownedBy(server.id()).size() + server.arriving;
+    return awaited && ranges >= usualShare() * state.ranges().size();
+  }
+
+  private boolean mustAwait(int heirs) {
     if (waitBeganNanos == null) {
       if (!wereMany() || 3 * heirs >= 2 * usual) {
         return false;

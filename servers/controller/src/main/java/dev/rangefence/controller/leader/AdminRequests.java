@@ -151,6 +151,9 @@ final class AdminRequests {
       if (health == State.WARMING) {
         return reply(new NotYet(name + " is warming up", false));
       }
+      if (leader.absentees.hasEnough(target)) {
+        return reply(new NotYet(name + " has its share until more servers are back", false));
+      }
       if (health == State.SILENT || !leader.mover.isAtRest(range)) {
         String why = health == State.SILENT ? name + " is silent" : "the range is already moving";
         return reply(new NotYet(why, false));
