@@ -33,6 +33,9 @@ The positions belong to cache servers.
 | Go through the owners, as a loader does | The controllers are no client, and there may be no owner |
 | **Write under the range's current token** | Chosen. No owner writes these keys, so the versions cannot clash, and a recovery fences former controllers like any writer. Only a range with no owner gets a guard |
 
+We thought that nobody reads these keys through a cache server, and left it at that. The simulation did not: in many seeds it found an owner whose key set would call a copy absent after the controllers had written it. Any client could have asked for that key.
+We kept its check as it is. Every key set now has the copies' hashes from the start, and servers refuse a miss, a listing or a condition under their tags, so none ever gets an entry. That costs each miss and write a search among 64 numbers, and hits nothing. A cache server of 0.5.0 still answers for them.
+
 ### Controllers that go back
 
 A copy of the controllers' disks from just before `sharder off` agreed with storage, since no token had been issued in between. Its leader would have written the older charter over the newer.

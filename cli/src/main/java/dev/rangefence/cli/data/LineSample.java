@@ -10,7 +10,7 @@ import java.util.TreeSet;
 
 /**
  * The lines of a file that have the lowest hashes. Files that share a good part of their lines
- * share some of these too, whatever their order, and however they were cut or joined.
+ * share some of these too, whatever their order. A small part of a large file may share none.
  */
 final class LineSample {
   private static final int SIZE = 64;

@@ -9,6 +9,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.internal.CharterKeys;
 import dev.rangefence.core.link.ClusterVersion;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
@@ -167,6 +168,16 @@ final class ClosedClusterTest extends Story {
     assertThat(refusalOf(client.put(mark, "v"))).isEqualTo(Refusal.FORBIDDEN);
     assertThat(refusalOf(client.put(mark + "x", ""))).isEqualTo(Refusal.FORBIDDEN);
     assertThat(refusalOf(client.put("imported", ""))).isEqualTo(Refusal.FORBIDDEN);
+  }
+
+  @Test
+  void nobodyIsAnsweredAboutTheControllersCharter() {
+    a.owner().openness = Openness.OPEN;
+    String copy = CharterKeys.ALL.getFirst().toUtf8();
+    await(client.get("absent")); // The server then learns which keys there are.
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(await(client.get(copy))).startsWith("FORBIDDEN");
   }
 
   private RawClient loaderBornAt(Token birth) {

@@ -23,6 +23,7 @@ import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.CharterKeys;
 import dev.rangefence.core.internal.Fronted;
 import dev.rangefence.core.internal.MemoryBudget;
 import dev.rangefence.core.time.Loop;
@@ -102,6 +103,8 @@ public final class Shards {
     Reader counted = leaving.before(reader);
     if (waitingReaders.incrementAndGet() > MAX_WAITING_READERS) {
       counted.declined(Decline.OVERLOADED);
+    } else if (CharterKeys.shareATagWith(key)) {
+      counted.declined(Decline.RESERVED);
     } else {
       Shard shard = shards.get(numberOf(key.position()));
       Runnable read = () -> shard.read(key, counted);
@@ -134,6 +137,8 @@ public final class Shards {
     shared.ownership().recordLoad(position, LISTING_LOAD);
     if (waitingReaders.incrementAndGet() > MAX_WAITING_READERS) {
       counted.declined(Decline.OVERLOADED);
+    } else if (CharterKeys.shareATagWith(request.prefix().asKey())) {
+      counted.declined(Decline.RESERVED);
     } else if (shared.fronting().covers(request.prefix().asKey())) {
       counted.declined(Fronting.READ_ONLY);
     } else {

@@ -9,6 +9,7 @@ import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.CharterKeys;
 import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.ClusterVersion;
@@ -38,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Permission {
   private static final Decline FORBIDDEN = new Decline(Refusal.FORBIDDEN, "");
-  private static final Decline RESERVED = new Decline(Refusal.FORBIDDEN, GatewayKeys.RESERVED);
   private static final Decline SUPERSEDED = new Decline(Refusal.FORBIDDEN, Loading.SUPERSEDED);
 
   /** An earlier release would open the cluster without ending a direct load (I11). */
@@ -141,7 +141,7 @@ final class Permission {
       return FORBIDDEN;
     }
     if (request instanceof Request.Write write && hidesAKey(write.transaction())) {
-      return RESERVED;
+      return Decline.RESERVED;
     }
     if (isLoader() && touchesKeys(request) && !link.peerVersion().isAtLeast(ClusterVersion.V0_5)) {
       return OLD_LOADER;
@@ -186,6 +186,9 @@ final class Permission {
 
   /** No backup would have it. A loader keeps its banners there. */
   private boolean hidesAKey(Transaction write) {
+    if (CharterKeys.shareATagWith(write.anyKey())) {
+      return true; // Even a check would read it.
+    }
     for (Change change : write.changes()) {
       if (GatewayKeys.include(change.key())) {
         return !isLoader() && !ImportMarks.isAllOf(write);

@@ -7,7 +7,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.Codec;
-import dev.rangefence.core.internal.GatewayKeys;
+import dev.rangefence.core.internal.CharterKeys;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Storage's copy of what only the controllers know, from which a recovery restores it (I12).
@@ -26,9 +25,7 @@ import java.util.stream.IntStream;
  * @param clauses as in {@link ControllerState#charter}
  */
 public record Charter(Token stamp, List<Address> voters, List<Command> clauses) {
-  /** Hidden keys. They lie all over, since storage may lose some groups. */
-  public static final List<Key> COPIES =
-      IntStream.range(0, 64).mapToObj(i -> GatewayKeys.prefix("charter " + i).asKey()).toList();
+  public static final List<Key> COPIES = CharterKeys.ALL;
 
   private static final Codec<Charter> CODEC = Codec.of(Charter.class);
 

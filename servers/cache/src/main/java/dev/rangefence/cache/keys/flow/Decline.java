@@ -4,6 +4,7 @@ import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.control.admin.Loading;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Fronted;
+import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.history.Gate;
@@ -18,6 +19,7 @@ public record Decline(Refusal refusal, String cause) {
   public static final Decline UNAVAILABLE = new Decline(Refusal.UNAVAILABLE, "");
   public static final Decline OVERLOADED = new Decline(Refusal.OVERLOADED, "");
   public static final Decline CLOSED = new Decline(Refusal.STORAGE_ERROR, Loading.CLOSED);
+  public static final Decline RESERVED = new Decline(Refusal.FORBIDDEN, GatewayKeys.RESERVED);
   public static final Decline OPEN = new Decline(Refusal.FORBIDDEN, Loading.OPEN);
   public static final Decline UNWELCOMED =
       new Decline(Refusal.UNAVAILABLE, "the server has started, and waits for the controllers");

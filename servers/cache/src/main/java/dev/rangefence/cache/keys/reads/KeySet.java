@@ -3,6 +3,7 @@ package dev.rangefence.cache.keys.reads;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.CharterKeys;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,12 @@ public final class KeySet {
   public KeySet(Interval part, Tenure tenure) {
     this.part = part;
     this.tenure = tenure;
+    // The controllers may write these at any time, so no set rules them out (I12).
+    for (Key key : CharterKeys.ALL) {
+      if (part.contains(key.position())) {
+        add(key);
+      }
+    }
   }
 
   public Interval part() {
