@@ -1,5 +1,6 @@
 package dev.rangefence.simulation;
 
+import java.io.IOException;
 import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
@@ -46,10 +47,11 @@ class PlantedBugsTest {
   }
 
   @Test
-  void withDeadlinesIgnoredAStalledWriteUndoesALaterOne() {
-    assertCaught(
-        "had ended undid",
-        new Mutant("cache.keys.writes.PendingWrite", "hasExpired", Mutant::returnFalse));
+  void withDeadlinesIgnoredAStalledWriteUndoesALaterOne() throws IOException {
+    Mutant mutant = new Mutant("cache.keys.writes.PendingWrite", "hasExpired", Mutant::returnFalse);
+
+    assertThat(StalledGrant.failureOf(1)).isNull();
+    assertThat(mutant.failureOf(StalledGrant.class, 1L)).contains("had ended undid");
   }
 
   @Test
