@@ -148,6 +148,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [No reserved token, and tokens that age only for tombstones](no-reserved-token.md) | Partly shipped |
 | [Which ranges get fresh tokens first](recovering-lost-guards.md) | Shipped |
 | [Zones](zones.md) | Shipped |
+| [Ranges go where there is room](ranges-go-where-there-is-room.md) | Shipped |
 
 ## Leases and failed servers
 
@@ -221,6 +222,9 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Reminders from outside a group](reminders-from-outside-a-group.md) | Shipped |
 | [No deletion without proof](no-deletion-without-proof.md) | Shipped |
 | [The storage nodes keep the end of every group](the-ends-of-groups.md) | Shipped |
+| [Nothing follows a restore](nothing-follows-a-restore.md) | Shipped |
+| [What only the controllers know is kept in storage too](the-controllers-charter.md) | Shipped |
+| [Which rollbacks can be noticed](rollbacks-that-go-unnoticed.md) | Shipped |
 
 ## Backups and loading
 
@@ -256,6 +260,8 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Comparing fronted reads with SQL, by seed](comparing-fronted-reads-with-sql.md) | Shipped |
 | [Proofs that a fronted database cannot forge](fronting-proofs.md) | Shipped |
 | [Never choose a primary](never-choose-a-primary.md) | Shipped |
+| [A login for each record](a-login-for-each-record.md) | Shipped |
+| [The successor fences](the-successor-fences.md) | Shipped |
 
 ## The gateway and other languages
 
@@ -301,6 +307,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Living inside a framework](living-inside-a-framework.md) | Shipped |
 | [A version for the whole cluster](a-cluster-version.md) | Shipped |
 | [A withdrawal that is confirmed](a-withdrawal-that-is-confirmed.md) | Shipped |
+| [A floor under the list of users](a-floor-for-users.md) | Shipped |
 
 ## The code
 
@@ -372,6 +379,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [Power loss, partitions and replacements on separate machines](faults-on-separate-machines.md) | Partly shipped |
 | [Three questions for many machines](three-questions-for-many-machines.md) | Record |
 | [Three hundred million keys](three-hundred-million-keys.md) | Record |
+| [Where the time goes with 600 client processes, in 0.5.0](where-the-time-goes-in-0.5.0.md) | Record |
 
 ## Only in the history
 

@@ -1,6 +1,6 @@
 # The bugs
 
-This page lists every entry in this folder, with its status as of 0.5.0. An entry describes the code as it was then, so it may call a bug open that has since been fixed.
+This page lists every entry in this folder, with its status as of 0.6.0. An entry describes the code as it was then, so it may call a bug open that has since been fixed.
 The statuses are model-labelled, from the entries, the changelog and the tests that are marked as expected to fail. Not every open bug has an entry: users should read [the README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md).
 
 | Status | Meaning |
@@ -21,14 +21,18 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [A Redis client's resent `SET` can undo a revocation](redis-client-resends-a-write.md) | Open | With plain writes on | `PlainWriteHazardsTest` |
 | [A resent pipeline that arrives in pieces can undo a revocation](a-large-resent-pipeline-passes-for-new.md) | Open | With plain writes on. The guards that it describes are gone | `PlainWriteHazardsTest` |
 | [The resent rest of a `MULTI` is applied in part](the-resent-rest-of-a-multi-is-applied-in-part.md) | Partly open | With plain writes on, if a program writes inside `MULTI` despite the errors | `PlainWriteHazardsTest` |
-| [A restart of the gateway let a transaction commit without its `WATCH`](restart-loses-a-watch.md) | Partly open | `WATCH` is gone. The rest of a cut `MULTI` can still be applied, and Spring on Jedis or an old Lettuce hides a refusal | `PlainWriteHazardsTest` |
-| [A running client followed an empty cluster](a-client-follows-an-empty-cluster.md) | Partly open | A copy that was restored in place, given up and started again is followed. So is an import that fills a restore which wrote nothing | `ClusterTrackerTest`, `CreateIT` |
-| [A cluster that was created by mistake goes on beside the data](a-mistaken-cluster-goes-on-beside-the-data.md) | Partly open | If 0.4.0 or earlier created it, or its clocks were set far back beside an older or relabelled cluster | `PredecessorStoriesTest` |
-| [A group without keys hid a rollback until `gone-after`](a-keyless-group-hides-a-rollback.md) | Partly open | After a rollback without `relabel`, a witness that never restarted may let the replica pass. This was only read in the code | None |
-| [A closed cluster opens with two sources, or half of one](a-cluster-opens-with-two-sources.md) | Partly open | A paused load can add a key after `recover` | `ClosedClusterIT` |
 | [Any user's DDL kept tables out of memory, or ended the generation](any-ddl-keeps-fronted-tables-out-of-memory.md) | Partly open | Locks that are taken on purpose, and DDL on a schema or a type | `OtherUsersTest` |
 | [A restore made a planted function a superuser's](a-restore-promotes-planted-functions.md) | Partly open | An object with the name of one of ours, if the restore goes on past errors | `PlantedSchemasTest` |
 | [A log that nobody reads hangs its node](a-log-that-nobody-reads.md) | Partly open | Denials beyond 4 MiB are dropped, and audit lines that wait are lost if the node ends | `LogQueueTest` |
+| [A cluster that was created by mistake goes on beside the data](a-mistaken-cluster-goes-on-beside-the-data.md) | Partly open | If 0.4.0 or earlier created it | `PredecessorStoriesTest` |
+| [A restart of the gateway let a transaction commit without its `WATCH`](restart-loses-a-watch.md) | Partly open | `WATCH` is gone. The rest of a cut `MULTI` can still be applied | `PlainWriteHazardsTest` |
+| [Spring on an old Lettuce hid a refused revocation](spring-on-an-old-lettuce.md) | Partly open | Spring on Jedis | `PlainWriteHazardsTest` |
+| [A library's resent write was reported as a conflict](a-resent-write-is-a-conflict.md) | Partly open | After another command's reply, and for a library with no name | `ResentWritesTest` |
+| [A restored dump passed for the original](a-restored-dump-passes-for-the-original.md) | Partly open | A copy of the files under the same host name | `PretendersTest` |
+| [An import that was run again undid a revocation](an-import-that-is-run-again.md) | Partly open | Old lines that the marks miss | `LineSampleTest` |
+| [A node beside its own copy could lose an acknowledged write](a-twin-and-a-rolled-back-disk.md) | Partly open | A clone at the same address in another network | `AdmissionTest` |
+| [A commit that the fronted database lost is still read](a-lost-commit-is-still-read.md) | Partly open | Until the cluster has moved to a successor that was not streaming | `LostCommitsTest` |
+| [Holes in the first version of the fence](holes-in-the-first-fence.md) | Partly open | `COMMIT PREPARED`, and a table with no triggers | `FormerPrimariesTest` |
 
 ### Outages and slow cases
 
@@ -75,6 +79,10 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [Node exited at a rerun, over a promise that the function had derived](node-exits-over-a-derived-promise.md) | Partly open | A helper that replaces the error, or outlives the function | `client.test.ts` |
 | [An upgrade of the chart took a second node away](an-upgrade-of-the-chart-takes-a-second-node.md) | Partly open | Raising `storage.disk` fails where the chart is rendered without a cluster | `test_chart.py` |
 | [The fault proxy kept new connections waiting for seconds](the-fault-proxy-starves-new-connections.md) | Open | All of it | `FaultProxyTest` |
+| [Slow reads kept a hot key paused](slow-reads-keep-a-hot-key-paused.md) | Partly open | Clients of 0.5.0, and distant reads of several hot keys | None |
+| [The wait for returning servers went too far, and a heavy key wanders](the-wait-for-returning-servers-went-too-far.md) | Partly open | A heavy key is passed from server to server | `PaceTest` |
+| [`front setup` fails reads while it runs](front-setup-fails-reads.md) | Open | All of it | `BystandersTest` |
+| [Four faults around an import](an-import-and-its-surroundings.md) | Partly open | The heap of a first import | `ClosedClusterIT` |
 
 ### Entries that list several bugs
 
@@ -82,8 +90,8 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 |---|---|---|---|
 | [Bugs that were only read, or that the manual excused](bugs-that-were-only-read.md) | Partly open | Plain writes, Spring, `RF.STEP`, dropped denials, the chart, a third of the servers dying, and a restart with no controller | `PlainWriteHazardsTest`, `ExactReadsTest`, `LogQueueTest`, `test_chart.py`, `OverloadTrialTest`, `FallbackTest` |
 | [Bugs of clients and gateways that stay open](client-bugs-that-stay-open.md) | Partly open | All but the lost `WATCH`, the killed client's write and the successor with slow clocks | `PlainWriteHazardsTest`, `ExactReadsTest`, `MemoryTest`, `WideReadsTest`, `OwnProcessTest` |
-| [Open bugs of storage, and their tests](open-bugs-of-storage-and-their-tests.md) | Partly open | A mistaken cluster beside one with an older id. Snapshots with memory and replaced storage are assumptions 6 and 7 | `PredecessorStoriesTest` |
 | [Checks that had been dropped or eased](eased-checks-brought-back.md) | Partly open | Reads are hedged while most servers are behind | `StallTest` |
+| [Open bugs of storage, and their tests](open-bugs-of-storage-and-their-tests.md) | Partly open | A mistaken cluster beside one with an older id, young snapshots with memory, and replaced storage | `PredecessorStoriesTest`, `TwoHistoriesTest`, `ReplacedNodesTest` |
 
 ## The rest, by area
 
@@ -119,6 +127,8 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [With a full heap, a write can be applied twice](a-full-heap-sends-a-write-twice.md) | Fixed |
 | [With a nearly full heap, a read succeeds with another key's bytes](a-full-heap-gives-another-keys-value.md) | Fixed |
 | [Writes are refused although the cluster could commit them](writes-refused-below-capacity.md) | Fixed |
+| [A drained linked server pulled clients back to its frozen map](a-drained-server-strands-clients.md) | Fixed |
+| [A killed client of 0.4.1 could still undo a revocation](an-old-clients-write-lands-later.md) | Fixed |
 
 ### Cache servers: reads and writes
 
@@ -138,6 +148,8 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [Keys with one hash make the index linear](keys-with-one-hash.md) | Fixed |
 | [One stopped group had the other groups' writes refused](a-stopped-group-slows-a-whole-link.md) | Fixed |
 | [Storage that took over 250 ms got few writes](distant-storage-takes-few-writes.md) | Fixed |
+| [A repeater that could not reach storage held its readers for seconds](a-repeater-without-storage-holds-its-readers.md) | Fixed |
+| [Deputies opened a TLS link to a late owner for each client](deputies-shake-hands-for-each-client.md) | Fixed |
 
 ### Controllers, leases and moves
 
@@ -165,6 +177,10 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [The sharder chased the load of its own moves](the-sharder-chases-its-own-moves.md) | Fixed |
 | [Two writes got the same version](two-writes-get-one-version.md) | Fixed |
 | [With the controllers down, one guard ended a whole lease](one-denied-guard-ends-a-whole-lease.md) | Fixed |
+| [A routine move ended the lease of a slow server](a-move-ends-a-slow-servers-lease.md) | Fixed |
+| [One slow cache server kept its ranges](a-slow-server-keeps-its-ranges.md) | Fixed |
+| [After a restart, the first cache server back got every range](the-first-server-back-gets-every-range.md) | Fixed |
+| [Full storage disks stopped the controllers](full-storage-disks-stop-the-controllers.md) | Fixed |
 
 ### Storage nodes and replication
 
@@ -191,6 +207,7 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [Repairs of storage that never ended](repairs-that-never-end.md) | Fixed |
 | [Two suspicions about JRaft, which do no harm](two-suspicions-about-jraft.md) | No bug |
 | [Upgraded storage nodes filled an old controller's log, and set empty replicas aside](upgraded-storage-beside-an-old-controller.md) | Fixed |
+| [A full leader refused writes before it had heard its peers](a-full-leader-refuses-before-it-has-heard.md) | Fixed |
 
 ### Old and lost disks, and new clusters
 
@@ -200,7 +217,6 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [A copy from before step 2 of "Lost disks" never caught up](a-copy-from-before-the-ledgers-were-deleted.md) | Fixed |
 | [A machine that was ahead of its log skipped another history's entries](a-machine-ahead-of-its-log.md) | Fixed |
 | [A new cluster whose clocks were behind was not followed](a-successor-with-slow-clocks-is-not-followed.md) | Fixed |
-| [A node beside its own copy could lose an acknowledged write](a-twin-and-a-rolled-back-disk.md) | [Assumption](../../docs/promises.md#what-they-assume) 6 |
 | [A recovery before storage had a group](a-recovery-before-the-first-group.md) | Fixed |
 | [A recovery ended a dispute, and mixed the two histories](a-recovery-ends-a-dispute.md) | Fixed |
 | [A recovery mixed two histories that were both relabelled](relabelled-histories-are-mixed.md) | Fixed |
@@ -222,6 +238,14 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [`recover --without-missing` gave up groups that were only between leaders](recover-gives-up-healthy-groups.md) | Fixed |
 | [With the controllers lost too, a group that had one disk left never came back](empty-voters-are-never-called.md) | Fixed |
 | [Witnesses never learned of added controllers](witnesses-never-learn-of-added-controllers.md) | Fixed |
+| [A running client followed an empty cluster](a-client-follows-an-empty-cluster.md) | Fixed |
+| [A group without keys hid a rollback until `gone-after`](a-keyless-group-hides-a-rollback.md) | Fixed |
+| [A lost storage group ended the reservation of `sql/`](a-lost-group-ends-the-reservation.md) | Fixed |
+| [A second recovery gave a tablet the generation that the first gave it](a-second-recovery-repeats-a-generation.md) | Fixed |
+| [`disown` refused after the manual's steps](disown-refuses-after-the-manuals-steps.md) | Fixed |
+| [`recover` closed a cluster that had served](recover-closes-a-cluster-that-has-served.md) | Fixed |
+| [`recover` and `create` ignored the id that they were given](recover-ignores-the-named-id.md) | Fixed |
+| [Replaced controllers recovered by themselves, and stopped the live cluster](replaced-controllers-recover-by-themselves.md) | Fixed |
 
 ### PostgreSQL as the store
 
@@ -262,12 +286,14 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [Two copies of the database on one timeline passed for each other](diverged-copies-pass-for-each-other.md) | Fixed |
 | [`VACUUM FULL` was taken for a restore](vacuum-full-is-taken-for-a-restore.md) | Fixed |
 | [Writes were acknowledged without the named synchronous standby](named-standby-is-skipped.md) | Fixed |
+| [A former primary stayed adopted](a-former-primary-stays-adopted.md) | Fixed |
+| [The manual's Patroni hook adopted a drill host, and gave up on the controllers](the-patroni-hook-adopts-a-drill.md) | Fixed |
+| [The PostgreSQL store acknowledged writes on a former primary](the-store-stays-with-a-former-primary.md) | Fixed |
 
 ### Fronted tables
 
 | Entry | Status |
 |---|---|
-| [A commit that the fronted database lost is still read](a-lost-commit-is-still-read.md) | [Assumption](../../docs/promises.md#fronted-tables) for fronted tables |
 | [A commit went unseen after a copy was renamed into place](a-renamed-copy-counts-as-closed.md) | [Assumption](../../docs/promises.md#fronted-tables) for fronted tables |
 | [A database's owner could shadow the types of our functions](a-database-owner-shadows-our-types.md) | Fixed |
 | [A dump from 0.4.0 mixes the two fronting formats](an-old-dump-mixes-the-fronting-formats.md) | Fixed |
@@ -301,7 +327,6 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [`front resume` could not mend a table that had become a partition](resume-cannot-mend-a-partitioned-table.md) | Fixed |
 | [`front setup` dropped a backup role's grants](front-setup-drops-a-backup-roles-grants.md) | Fixed |
 | [`front setup` left a table out of memory if another role owned a partition](front-setup-leaves-another-roles-partition-out.md) | Fixed |
-| [Fronted reads stayed with a former primary](fronted-reads-stay-with-a-former-primary.md) | [Assumption](../../docs/promises.md#fronted-tables) for fronted tables |
 | [Fronted rows past the limit failed as DENIED](large-fronted-rows-are-denied.md) | Fixed |
 | [Fronting made the application's own commits fail](fronting-fails-the-applications-commits.md) | Fixed |
 | [Fronting stopped the user's logical replication](fronting-stops-logical-replication.md) | Fixed |
@@ -314,6 +339,11 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [`TRUNCATE` of a detached partition held up fronted commits](truncate-of-a-detached-partition-holds-up-commits.md) | Fixed |
 | [`TRUNCATE` of a paused table emptied the cache](truncate-of-a-paused-table-empties-the-cache.md) | Fixed |
 | [Two fronted values that were fresh, and misled](fronted-values-that-misled.md) | Fixed |
+| [A `front` command left its timeouts in a pooler's session](a-front-command-left-timeouts-in-a-pooler.md) | Fixed |
+| [A promotion left fronted reads stale, in six ways](a-promotion-left-fronted-reads-stale.md) | Fixed |
+| [A switch to a running copy went unseen](a-switch-to-a-running-copy.md) | Fixed |
+| [Fronted reads failed while the database served](fronted-reads-failed-while-the-database-served.md) | Fixed |
+| [Fronted reads stayed with a former primary](fronted-reads-stay-with-a-former-primary.md) | Fixed |
 
 ### The gateway
 
@@ -338,6 +368,7 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [Two connections that resend the same write share one guard](two-resends-share-one-guard.md) | Gone, with the guesses about resent writes |
 | [`WATCH` missed a key that was created and deleted again](watch-misses-create-and-delete.md) | Gone, with `WATCH` and writes in `MULTI` |
 | [Watching a key again after a reconnect drops the lost watch](watching-again-drops-a-lost-watch.md) | Gone, with `WATCH` and writes in `MULTI` |
+| [Large reads froze a gateway's thread](large-reads-freeze-the-gateway.md) | Fixed |
 
 ### Python and Node
 
@@ -349,6 +380,8 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [The Node client called a committed write refused](node-refused-a-committed-write.md) | Fixed |
 | [The Node client dropped `keyPrefix`](node-dropped-the-key-prefix.md) | Fixed |
 | [The Python and Node clients failed for longer than their faults](connectors-outlasted-their-faults.md) | Fixed |
+| [Closed clients kept the board open, and closed another's file](closed-clients-keep-the-board.md) | Fixed |
+| [Node's `get` was true for a missing key](nodes-get-is-always-true.md) | Fixed |
 
 ### Backups, exports and loads
 
@@ -371,7 +404,6 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [An export's last line passes for the whole](an-exports-last-line-passes-for-whole.md) | Fixed |
 | [An import brought along the mark of fronted tables](an-import-brings-the-fronting-mark.md) | Fixed |
 | [An import outlives an accepted loss](an-import-outlives-an-accepted-loss.md) | Fixed |
-| [An import that was run again undid a revocation](an-import-that-is-run-again.md) | [Assumption](../../docs/promises.md#what-they-assume) 9 |
 | [`export --without-missing` failed if the group was lost while it ran](an-export-fails-on-a-fresh-loss.md) | Fixed for a file. An export to a pipe cannot start over, and fails |
 | [Half a file is taken for the whole](half-a-file-taken-for-whole.md) | Fixed |
 | [The last share of an import judged the other shares' files](the-last-share-judges-other-shares-files.md) | Fixed |
@@ -379,6 +411,9 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [Two backups into one folder raced](two-backups-race-in-one-folder.md) | Fixed |
 | [While one storage group was lost, nothing could be backed up](a-lost-group-stops-every-backup.md) | Fixed |
 | [`--without-missing` left out a group that was only between leaders](a-backup-leaves-out-a-healthy-group.md) | Fixed |
+| [A backup went on in the next cluster, and saved half a restore](a-backup-follows-a-new-local-cluster.md) | Fixed |
+| [After `recover`, a paused load wrote into an open cluster](a-load-writes-into-an-open-cluster.md) | Fixed |
+| [A closed cluster opens with two sources, or half of one](a-cluster-opens-with-two-sources.md) | Fixed |
 
 ### Users and security
 
@@ -395,6 +430,7 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [Renewing certificates dropped their host names](renewal-drops-hosts.md) | Fixed |
 | [The audit log held a secret, and missed denials](audit-log-holds-a-secret.md) | Fixed |
 | [With `--tls`, values went to PostgreSQL in the clear](values-reach-postgres-in-the-clear.md) | Fixed |
+| [A removed user was still admitted](removed-user-is-still-admitted.md) | Fixed |
 
 ### Commands and deployment
 
@@ -417,6 +453,8 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [Settings are not read as written](settings-that-were-misread.md) | Fixed |
 | [`status` dropped a dead server, and called working keys out](status-drops-a-server-and-calls-keys-out.md) | Fixed |
 | [`sudo rangefence relabel` was undone in silence](sudo-undoes-a-relabel.md) | Fixed |
+| [`create`, loads and `export` gave up too soon](commands-that-gave-up-too-soon.md) | Fixed |
+| [A stale health check, a wrong cause, and a deprecated call](three-misleading-signs.md) | Fixed |
 
 ### Examples
 
