@@ -294,7 +294,7 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 
 | Entry | Status |
 |---|---|
-| [A commit went unseen after a copy was renamed into place](a-renamed-copy-counts-as-closed.md) | [Assumption](../../docs/promises.md#fronted-tables) for fronted tables |
+| [A commit went unseen after a copy was renamed into place](a-renamed-copy-counts-as-closed.md) | Fixed, by [the successor's fence](../the-successor-fences.md) |
 | [A database's owner could shadow the types of our functions](a-database-owner-shadows-our-types.md) | Fixed |
 | [A dump from 0.4.0 mixes the two fronting formats](an-old-dump-mixes-the-fronting-formats.md) | Fixed |
 | [A fronted key always exists](a-fronted-key-always-exists.md) | Fixed |
@@ -334,7 +334,7 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [Restoring a dump of one fronted table failed](a-restore-of-one-fronted-table-fails.md) | Fixed |
 | [Revoking a function of the guard failed fronted commits](a-revoked-function-fails-fronted-commits.md) | Fixed |
 | [supautils skipped the event triggers](supautils-skips-the-event-triggers.md) | Fixed |
-| [Tables stayed in memory while the server had event triggers off](event-triggers-off-for-the-server.md) | [Assumption](../../docs/promises.md#fronted-tables) for fronted tables |
+| [Tables stayed in memory while the server had event triggers off](event-triggers-off-for-the-server.md) | Partly open, in a session that has itself set that (`DdlTest`) |
 | [The upgrading `front setup` ran a demoted superuser's code](the-upgrading-setup-runs-a-demoted-roles-code.md) | Fixed |
 | [`TRUNCATE` of a detached partition held up fronted commits](truncate-of-a-detached-partition-holds-up-commits.md) | Fixed |
 | [`TRUNCATE` of a paused table emptied the cache](truncate-of-a-paused-table-empties-the-cache.md) | Fixed |
@@ -436,7 +436,7 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 
 | Entry | Status |
 |---|---|
-| [A command exits with 0 on the wrong cluster, or without doing anything](a-command-on-the-wrong-cluster.md) | [Assumption](../../docs/promises.md#what-they-assume) 10 |
+| [A command exits with 0 on the wrong cluster, or without doing anything](a-command-on-the-wrong-cluster.md) | Partly open, for a write that names no cluster (`WholeJobIT`) |
 | [A command whose output was lost exits with 0](lost-output-exits-with-0.md) | Fixed |
 | [A failed lookup at boot keeps a node down](a-failed-lookup-keeps-a-node-down.md) | Fixed |
 | [A gateway's pod closes its port before its Service drops it](a-gateways-pod-closes-before-its-service.md) | Fixed |
