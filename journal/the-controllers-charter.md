@@ -33,10 +33,14 @@ The positions belong to cache servers.
 | Go through the owners, as a loader does | The controllers are no client, and there may be no owner |
 | **Write under the range's current token** | Chosen. No owner writes these keys, so the versions cannot clash, and a recovery fences former controllers like any writer. Only a range with no owner gets a guard |
 
+We thought that nobody reads these keys through a cache server, and left it at that. The simulation did not: in many seeds it found an owner whose key set would call a copy absent after the controllers had written it. Any client could have asked for that key.
+We kept its check as it is. Every key set now has the copies' hashes from the start, and servers refuse a miss, a listing or a condition under their tags, so none ever gets an entry. That costs each miss and write a search among 64 numbers, and hits nothing. A cache server of 0.5.0 still answers for them.
+
 ### Controllers that go back
 
 A copy of the controllers' disks from just before `sharder off` agreed with storage, since no token had been issued in between. Its leader would have written the older charter over the newer.
 We first meant to merge the two, which needs a rule for each fact, and has none for a switch. Instead a change takes a token and stakes it, as a change of voters does. The copy then halts, and its recovery reads the charter.
+Our first stake was the very next token, and the copy rebuilt itself unasked: controllers take storage that is exactly one token ahead for an old release's unfinished move. A stake now skips one.
 
 ### What waits
 
@@ -61,3 +65,4 @@ After an accepted loss the copy is written as soon as a guard is in. Cache serve
 
 Two tests had to change. `OpeningTest`'s copy from just before the opening now halts, so that story cuts the controllers from storage while they open.
 `WitnessTest.aServerThatIsWelcomedAndThenSilentKeepsItsRangesForThatTerm` knew the welcome by a lease with 1.4 s left, which depended on when the held greeting had been sent. Founding takes a little longer now, which moved that moment. It waits for the welcome itself.
+The simulation no longer caught a leader that believes an old copy's "closed", in 300 seeds, since the stake halts that copy first. That planted bug now takes the stake away too.
