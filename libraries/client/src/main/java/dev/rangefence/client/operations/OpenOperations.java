@@ -1,17 +1,17 @@
 package dev.rangefence.client.operations;
 
-import java.util.function.Supplier;
-import java.util.Optional;
 import dev.rangefence.client.Reason;
 import dev.rangefence.core.internal.StackRoom;
 import dev.rangefence.core.time.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

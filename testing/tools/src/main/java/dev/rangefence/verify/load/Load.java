@@ -105,7 +105,9 @@ public final class Load implements AutoCloseable {
   /** Replaces its own clients by new ones, as a restart of the applications would. */
   public void restartClients() {
     List<RecordedClient> former =
-        IntStream.range(0, traffic.clients()).mapToObj(i -> clients.set(i, connect.apply(i))).toList();
+        IntStream.range(0, traffic.clients())
+            .mapToObj(i -> clients.set(i, connect.apply(i)))
+            .toList();
     former.parallelStream().forEach(old -> old.client().close()); // Each waits for its writes.
   }
 
