@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,11 +32,11 @@ public final class Buckets implements Closeable {
     void read(DataInputStream numbers, long count) throws IOException;
   }
 
-  public Buckets(int count) throws IOException {
+  public Buckets(int count, Path folder) throws IOException {
     for (int i = 0; i < count; i++) {
       FileChannel file =
           FileChannel.open(
-              Files.createTempFile("rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
+              Files.createTempFile(folder, "rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
       files.add(file);
       outs.add(new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file))));
     }

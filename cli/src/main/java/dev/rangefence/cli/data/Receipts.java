@@ -25,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -46,10 +47,10 @@ final class Receipts implements Closeable {
   private final DataOutputStream out;
   private long count;
 
-  Receipts() throws IOException {
+  Receipts(Path folder) throws IOException {
     file =
         FileChannel.open(
-            Files.createTempFile("rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
+            Files.createTempFile(folder, "rangefence-import-", ""), READ, WRITE, DELETE_ON_CLOSE);
     out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
   }
 

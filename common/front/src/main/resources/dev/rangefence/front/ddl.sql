@@ -77,6 +77,19 @@ begin
   end loop;
 end $$;
 
+-- A table whose triggers are disabled is read from the database, which must be the one that takes its writes (F14).
+create function keep_fence(part oid) returns void language plpgsql as $$
+declare
+  called name;
+begin
+  for called in select tgname from pg_trigger, fronted f
+      where tgrelid = part and tgfoid = trigger_function(f) and tgtype = 62 and tgenabled <> 'A' loop
+    perform run_ddl(format('alter table only %s enable always trigger %I', part::regclass, called));
+  end loop;
+exception when others then
+  raise warning '% takes writes on a new primary at once, until "rangefence front resume": %', part::regclass, sqlerrm;
+end $$;
+
 -- A snapshot goes on showing a row that another transaction has replaced, as a GRANT does, whatever this
 -- one then does to the new row. The shape has the versions of columns and triggers, but not of these.
 create function snapshot_may_hide_ddl() returns boolean language plpgsql as $$
@@ -102,7 +115,9 @@ begin
       from pg_class where oid = part) is not true);
 end $$;
 
--- Suspends, and says so, if DDL on these relations has changed the shape. Null stands for any relation.
+-- Suspends if DDL on these relations has changed the shape. Null stands for any relation. It returns false
+-- if the DDL cannot concern a fronted table. Otherwise it first waits for the release, since a table that is
+-- read from the database has no shape.
 --
 -- It compares the shape with the one that the generation was opened on, which no snapshot hides. So a
 -- transaction whose snapshot is too old to show a fronted table finds a difference too. While none is
@@ -125,8 +140,9 @@ begin
       if to_regnamespace('rangefence_guard') is null then return false; end if;
       raise;
   end;
-  if state() > 0 and shape() = opened('shape') and not snapshot_may_hide_ddl() then return false; end if;
-  perform await_release(), suspend();
+  if not is_released() and exists (select from fronted) then perform await_release(); end if;
+  if state() > 0 and shape() = opened('shape') and not snapshot_may_hide_ddl() then return true; end if;
+  perform suspend();
   return true;
 end $$;
 
@@ -179,4 +195,7 @@ begin
     where command_tag in ('CREATE TABLE', 'ALTER TABLE') and classid = 'pg_class'::regclass
       and exists (select from pg_trigger where tgrelid = part and starts_with(tgname, 'rangefence_')
         group by tgfoid having count(*) = 1);
+  perform keep_fence(part) from pg_event_trigger_ddl_commands(), tree(objid) part
+    where command_tag = 'ALTER TABLE' and classid = 'pg_class'::regclass
+      and (select bool_or(tgtype = 62 and tgenabled <> 'A') from pg_trigger where tgrelid = part);
 end $$;
