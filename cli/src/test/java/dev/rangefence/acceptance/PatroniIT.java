@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -69,7 +70,7 @@ final class PatroniIT {
 
     assertThat(answers(LEADER, "/config", "PATCH", "{\"pause\": true}", "")).isTrue();
     await("it is paused", () -> answers(DRILL, "/patroni", "GET", "", "\"pause\": true"));
-    promote(DRILL);
+    await("it is promoted", () -> promote(DRILL));
     patronis[DRILL].destroy();
     patronis[DRILL].waitFor();
     start(DRILL);
@@ -167,11 +168,17 @@ final class PatroniIT {
         PosixFilePermissions.fromString("rwxr-xr-x"));
   }
 
-  private void promote(int member) throws SQLException {
+  /** Says whether it is a primary now. A restart that Patroni had begun may end a try. */
+  private boolean promote(int member) {
     String url = "jdbc:postgresql://" + database(member) + "/postgres?user=postgres";
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
-      statement.execute("select pg_promote()");
+      ResultSet row =
+          statement.executeQuery(
+              "select case when pg_is_in_recovery() then pg_promote() else true end");
+      return row.next() && row.getBoolean(1);
+    } catch (SQLException restarting) {
+      return false;
     }
   }
 

@@ -133,6 +133,45 @@ class RestartTest {
   }
 
   @Test
+  void anotherShardersMovesGiveTheFirstOnesBackNoMore() {
+    kill(names);
+    bringBack(names.subList(0, 2), 2);
+
+    for (long i = 0; i < 100; i++) {
+      cluster.admin.move(i * (Long.MAX_VALUE / 100), names.getFirst());
+      watch(0.1);
+    }
+
+    assertThat(most).isBetween(SHARE, SHARE * 3 / 2);
+  }
+
+  @Test
+  void aFurtherDeathDoesNotProlongTheWait() {
+    kill(names.subList(0, 4));
+    cluster.runFor(seconds(4));
+    bringBack(names.subList(0, 1), 8);
+    kill(names.subList(4, SERVERS));
+
+    cluster.runFor(seconds(9));
+
+    assertThat(cluster.status().unsettledRanges()).isZero();
+  }
+
+  @Test
+  void aNewLeaderDoesNotAwaitServersThatLeftLongAgo() {
+    List<String> leaving = names.subList(3, SERVERS);
+    leaving.forEach(name -> cluster.await(cluster.owners.get(name).agent.leave()));
+    kill(leaving);
+    cluster.runFor(seconds(65));
+
+    kill(names.subList(0, 1));
+    restartControllers();
+    bringBack(names.subList(0, 1), 8);
+
+    assertThat(cluster.status().unsettledRanges()).isZero();
+  }
+
+  @Test
   void serversThatTrickleInAreAwaitedForFifteenSecondsInAll() {
     kill(names);
     bringBack(names.subList(0, 4), 4.5);

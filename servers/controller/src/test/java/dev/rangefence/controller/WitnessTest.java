@@ -7,15 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.admin.RangeInfo;
 import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.controller.leader.Charter;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerMachine;
 import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.witness.SoleFounder;
 import dev.rangefence.controller.witness.StorageNodeSurvey;
 import dev.rangefence.controller.witness.StorageSurvey;
-import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Peer;
@@ -26,6 +30,7 @@ import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.StorageCounters;
@@ -89,12 +94,19 @@ class WitnessTest extends Story {
   @Test
   void theyWaitForAnOperatorIfOtherControllersHaveUsedStorageSince() {
     long copy = cluster.group().end().index();
-    Address other = SimWorld.addressOf("controller-4");
-    cluster.startController("controller-4");
-    cluster.await(cluster.admin.addController(other));
-    cluster.runFor(seconds(1));
-    cluster.crashController("controller-4");
-    cluster.controllers.remove("controller-4");
+    cluster.await(cluster.admin.move(POSITION, b.name()));
+    Key key = Charter.COPIES.getFirst();
+    Charter theirs =
+        new Charter(
+            cluster.await(cluster.admin.takeFloor()),
+            List.of(SimWorld.addressOf("controller-4")),
+            List.of());
+    Write write =
+        Write.of(
+            key,
+            Version.of(cluster.storage.guard(key.position()), Version.MAX_SEQUENCE),
+            Bytes.wrap(Codec.of(Charter.class).encode(theirs)));
+    cluster.await(a.process.call(() -> cluster.wires.get(a.name()).write(write)));
     Token guard = cluster.storage.guard(POSITION);
     restore(copy);
     cluster.crashController("controller-1");

@@ -5,11 +5,13 @@ import dev.rangefence.core.internal.StackRoom;
 import dev.rangefence.core.time.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,8 @@ public final class OpenOperations {
   private int startsLeft = STARTS_PER_TURN;
   private volatile boolean closed;
 
+  Supplier<Optional<Failure>> displacement = Optional::empty;
+
   /** A list through the operations themselves, which lets go of each as soon as it ends. */
   private @Nullable Operation<?> newest;
 
@@ -53,6 +57,11 @@ public final class OpenOperations {
     this.ticker = ticker;
     this.watchdog =
         new Watchdog(loop, this::anyOpen, this::hasNoMoreToEnd, this::endOverdueFromOutside);
+  }
+
+  /** Call it before any operation starts. {@code why} says if another cluster has the addresses. */
+  public void explainOverloadBy(Supplier<Optional<Failure>> why) {
+    displacement = why;
   }
 
   /** Any thread may call this. */
