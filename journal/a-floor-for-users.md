@@ -26,11 +26,13 @@ It is the fence of ranges once more: the request carries a number, and whoever h
 - **The numbers go ahead of the next message, and not at the change.** A gateway that has the new list is thus never refused for a moment, and an idle link costs nothing. A link's first messages are kept back during the handshake, so the numbers are put in front of them.
 - **The floor is raised last,** once every known node has the list. Raising it at the edit would shut out all nodes for as long as the operator takes to copy a file.
 - **It is the serial of the latest withdrawal, and not the list's.** A node that lacks only a new user is not shut out.
+  That opened a hole, found by the same reading: a `user add` stamped a list that had been edited by hand or by 0.5.0, and so hid its withdrawal from `user confirm`. Any change to an unstamped list now counts as one.
 - **Raising it takes the keyring's controller certificate.** The command needs only the `monitor` right, and such a user must not be able to shut nodes out. For the same reason no floor is taken from a gateway, or from another cluster, such as a drill with the same keyring.
 - **Serials follow the wall clock.** After a leaked key the manual says to make a new keyring. Counting from 1, that would have locked everybody out, the admin included. Within one keyring the order does not depend on the clock.
 - **The serial is a comment,** so 0.5.0 reads the file during an upgrade. Its hash tells `user confirm` that the list was edited by hand, and needs a new serial.
 - **Storage nodes keep the floor too, and the controller that creates or recovers a cluster takes it from its list.** The first covers lost controllers on our own storage, and the second covers PostgreSQL and restores.
   At first every controller with an empty folder did that, and `certs` counted a list of 0.5.0 as a withdrawal. An independent test renewed the certificates and replaced one controller, and the whole cluster admitted nobody. `certs` now leaves the serial alone.
+  A second independent reading found that only the leader's own list then counted, and it may be the old one. So nodes also send their lists' latest withdrawal, and the leader takes the highest.
 - **An outdated node closes its users' links as lost, not as denied,** so that clients turn to a deputy. It goes on serving other nodes, and gateways with a current list.
 
 ## What it costs

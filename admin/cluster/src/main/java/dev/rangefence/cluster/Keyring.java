@@ -203,7 +203,9 @@ public record Keyring(Path path) {
   private void save(SortedMap<String, User> users, boolean withdraws) throws IOException {
     Listed before = list();
     long serial = serialAfter(before.serial());
-    Listed after = new Listed(serial, withdraws ? serial : before.withdrawnAt(), users);
+    // An edit by hand, or by release 0.5, may have withdrawn something too.
+    boolean mayWithdraw = withdraws || !UsersFile.isStamped(own().users());
+    Listed after = new Listed(serial, mayWithdraw ? serial : before.withdrawnAt(), users);
     copyToRoles(after);
     UsersFile.write(own().users(), after);
   }

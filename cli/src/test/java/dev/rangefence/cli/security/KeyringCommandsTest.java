@@ -9,7 +9,6 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Pem;
 import dev.rangefence.net.internal.Tls;
-import dev.rangefence.node.security.FileAccounts;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.TlsReloader;
 import dev.rangefence.node.security.UsersFile;
@@ -107,10 +106,21 @@ class KeyringCommandsTest {
       reloader.keepFloorIn(data);
     }
     assertThat(Tls.of(security).fence().floor()).as("it may only replace another").isZero();
-    FileAccounts.takeFloorFromList(security);
+    Tls.of(security).fence().requireLatestWithdrawal();
 
     assertThat(Tls.of(security).fence().floor()).isEqualTo(removal);
     assertThat(keyring.list().serial()).isGreaterThan(removal);
+  }
+
+  @Test
+  void aNewUserHidesNoWithdrawalThatWasMadeByHand() throws IOException {
+    Path file = keyring.path().resolve("users");
+    long before = keyring.list().serial();
+    Files.writeString(file, Files.readString(file).replaceAll("leaver .*\n", ""));
+
+    keyring.setUser("joiner", Set.of(Right.READ), List.of());
+
+    assertThat(keyring.list().withdrawnAt()).isGreaterThan(before);
   }
 
   @Test

@@ -87,7 +87,7 @@ public final class ControllerNode implements RunningNode {
                         host.meters()),
                 loop)
             .join();
-    controller.whenTakingCluster(() -> FileAccounts.takeFloorFromList(host.security()));
+    controller.whenTakingCluster(() -> FileAccounts.requireLatestWithdrawal(host.security()));
     nodes.follow(controller::witnessState);
     nodes.endLoadsWith(() -> StorageLoad.end(host.network(), loop, voters()));
     nodes.exchangeWith(controller::exchangeLog, controller::ancestry);

@@ -75,11 +75,9 @@ public final class FileAccounts implements Accounts {
     keptFloor = new KeptFloor(dataFolder, fence);
   }
 
-  /** For the controller that creates or recovers a cluster, where no node may know the floor. */
-  public static void takeFloorFromList(Security security) {
-    if (Tls.of(security).accounts() instanceof FileAccounts users) {
-      users.fence.raiseFloor(users.present.withdrawnAt());
-    }
+  /** See {@link UsersFence#requireLatestWithdrawal}. */
+  public static void requireLatestWithdrawal(Security security) {
+    Tls.of(security).fence().requireLatestWithdrawal();
   }
 
   void keepFloor() throws IOException {
@@ -170,7 +168,7 @@ public final class FileAccounts implements Accounts {
   private void adopt(UsersFile.Listed list) {
     Map<String, User> users = list.users();
     // An older list must be fenced before it grants, and a newer one let in after it withdraws.
-    fence.onList(Math.min(list.serial(), present.serial()));
+    fence.onList(Math.min(list.serial(), present.serial()), present.withdrawnAt());
     names.addAll(users.keySet());
     accounts.forEach((credentials, account) -> {
       User now = users.get(credentials.user());
@@ -184,7 +182,7 @@ public final class FileAccounts implements Accounts {
       }
     });
     listeners.forEach(Runnable::run);
-    fence.onList(list.serial());
+    fence.onList(list.serial(), list.withdrawnAt());
     present = list; // Last, since its fingerprint tells operators that these users are in force.
   }
 }

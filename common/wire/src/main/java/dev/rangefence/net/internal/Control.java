@@ -56,7 +56,7 @@ sealed interface Control {
   @Tag(3)
   record Goodbye(Closure why) implements Control {}
 
-  /** The serial of the sender's list of users, and the floor that it knows ({@link UsersFence}). */
+  /** Of the sender's list of users, and the floor that it knows. See {@link UsersFence}. */
   @Tag(4)
-  record Users(long serial, long floor) implements Control {}
+  record Users(long serial, long withdrawnAt, long floor) implements Control {}
 }

@@ -8,16 +8,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
  * Keeps an outdated list of users from admitting anybody. Each list has a serial number, and the
  * cluster has a <i>floor</i>: the serial of the latest confirmed withdrawal, which only rises.
  *
- * <p>A node puts both numbers on its links to other nodes, ahead of the first message that it sends
- * after they have changed ({@link UsersGossip}). So a process learns the floor before any lease or
- * value from a node that knew it, also if it was down, paused or never known to the controllers.
- * And a cache server refuses a gateway whose list is older, whatever that gateway has yet to read.
+ * <p>A node puts these numbers on its links to other nodes, ahead of the first message that it
+ * sends after they have changed ({@link UsersGossip}). So a process learns the floor before any
+ * lease or value from a node that knew it, also if it was down, paused or never known to the
+ * controllers. And a cache server refuses a gateway whose list is older, whatever that gateway has
+ * yet to read.
  *
  * <p>For any thread.
  */
@@ -26,7 +28,8 @@ public final class UsersFence {
   private static final long UNLISTED = Long.MAX_VALUE;
 
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-  private volatile Control.Users numbers = new Control.Users(UNLISTED, 0);
+  private volatile Control.Users numbers = new Control.Users(UNLISTED, 0, 0);
+  private final AtomicLong latestWithdrawal = new AtomicLong();
   private volatile boolean behind;
   private volatile boolean heardController;
 
@@ -39,18 +42,29 @@ public final class UsersFence {
   }
 
   /** Says which list is in force. Call it once that list's withdrawals have taken effect. */
-  public synchronized void onList(long serial) {
-    change(serial, floor());
+  public synchronized void onList(long serial, long withdrawnAt) {
+    onWithdrawalHeard(withdrawnAt);
+    change(serial, withdrawnAt, floor());
   }
 
   public synchronized void raiseFloor(long floor) {
-    change(numbers.serial(), Math.max(floor, floor()));
+    change(numbers.serial(), numbers.withdrawnAt(), Math.max(floor, floor()));
   }
 
-  private void change(long serial, long floor) {
+  /** Some node's list has a withdrawal at this serial, which may not be confirmed yet. */
+  void onWithdrawalHeard(long serial) {
+    latestWithdrawal.accumulateAndGet(serial, Math::max);
+  }
+
+  /** For the controller that creates or recovers a cluster, where no node may know the floor. */
+  public void requireLatestWithdrawal() {
+    raiseFloor(latestWithdrawal.get());
+  }
+
+  private void change(long serial, long withdrawnAt, long floor) {
     boolean wasBehind = behind;
     behind = serial < floor;
-    numbers = new Control.Users(serial, floor);
+    numbers = new Control.Users(serial, withdrawnAt, floor);
     if (behind && !wasBehind) {
       listeners.forEach(Runnable::run);
     }

@@ -17,8 +17,7 @@ final class UsersGossip {
   /** A gateway of release 0.5 names none, and so counts as older than every floor. */
   private volatile long peerSerial;
 
-  private UsersGossip(
-      UsersFence fence, Peer peer, @Nullable ClusterId cluster, ClusterVersion version) {
+  UsersGossip(UsersFence fence, Peer peer, @Nullable ClusterId cluster, ClusterVersion version) {
     this.fence = fence;
     this.peerListens = version.isAtLeast(ClusterVersion.V0_6);
     // A drill's cluster may share the keyring, and a gateway may not shut out others' users.
@@ -54,6 +53,9 @@ final class UsersGossip {
 
   void onNews(Control.Users news) {
     peerSerial = news.serial();
+    if (peer.role() != Role.GATEWAY) { // Controllers that are to found a cluster have no id yet.
+      fence.onWithdrawalHeard(news.withdrawnAt());
+    }
     if (believesFloor && news.floor() > fence.floor()) {
       fence.raiseFloor(news.floor());
     }
