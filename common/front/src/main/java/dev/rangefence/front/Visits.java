@@ -6,13 +6,14 @@ import dev.rangefence.store.FrontedStore.Register;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * A thread for each host of the address, which has {@link Succession} visit it. A silent host thus
  * delays no other. Logins are dear, so the more servers there are, the less often each comes.
  */
 final class Visits implements AutoCloseable {
-  private static final long LEAST_PAUSE_MILLIS = 250;
+  static final long LEAST_PAUSE_MILLIS = 250;
   private static final long LONGEST_PAUSE_MILLIS = 5000;
 
   private final List<String> hosts;
@@ -35,6 +36,11 @@ final class Visits implements AutoCloseable {
     visitors.forEach(visitor -> visitor.call.release());
   }
 
+  /** The part of a pause that {@link #hurry} cuts short. It is random, so servers take turns. */
+  static long furtherMillis(int servers, RandomGenerator random) {
+    return random.nextLong(Math.clamp(LEAST_PAUSE_MILLIS * servers, 1, LONGEST_PAUSE_MILLIS));
+  }
+
   private final class Visitor {
     final Semaphore call = new Semaphore(0);
     final Thread thread;
@@ -49,9 +55,8 @@ final class Visits implements AutoCloseable {
         while (true) {
           call.drainPermits();
           succession.visit(host, Thread::sleep);
-          long usual = Math.clamp(LEAST_PAUSE_MILLIS * register.servers(), 1, LONGEST_PAUSE_MILLIS);
           Thread.sleep(LEAST_PAUSE_MILLIS);
-          var _ = call.tryAcquire(ThreadLocalRandom.current().nextLong(usual), MILLISECONDS);
+          var _ = call.tryAcquire(furtherMillis(register.servers(), ThreadLocalRandom.current()), MILLISECONDS);
         }
       } catch (InterruptedException closed) {
         // Another server releases the database.

@@ -175,6 +175,9 @@ begin
     perform uninstall();
     return;
   end if;
+  if tg_tag = 'CREATE SUBSCRIPTION' then
+    perform setval(to_regclass('rangefence_front.subscribed'), 1) where not is_released();
+  end if;
   perform refuse_if_foreign(objid) from pg_event_trigger_ddl_commands() where command_tag = 'CREATE TRIGGER';
   if (select bool_and(schema_name is not distinct from 'pg_temp') from pg_event_trigger_ddl_commands()) then
     return;

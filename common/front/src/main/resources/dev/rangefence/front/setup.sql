@@ -74,7 +74,14 @@ end if;
 -- A database that waits for its release goes on waiting. One that had no fence takes writes as before.
 select jsonb_object_agg(relname, pg_sequence_last_value(oid)) into succession from pg_class
   where relnamespace = to_regnamespace('rangefence_front') and relkind = 'S'
-    and relname in ('released', 'holder', 'lineage', 'nominee', 'nominator');
+    and relname in ('released', 'holder', 'lineage', 'nominee', 'nominator', 'subscribed');
+-- But a subscriber that has fronted tables and no relay is a copy, which may yet take its original's place.
+if succession is null and definitions::text <> '{}' then
+  select '{}' into succession from pg_database d
+    where datname = current_database() and exists (select from pg_subscription where subdbid = d.oid)
+      and not exists (select from pg_locks
+        where locktype = 'advisory' and database = d.oid and classid = 1380339201 and mode = 'ExclusiveLock');
+end if;
 perform set_config('rangefence_front.unfenced', 'on', true);
 
 -- The roles that were granted all that a dump reads.

@@ -8,6 +8,8 @@
 --   lineage     see Sight.java. It differs from the database's own if that has been promoted or copied since.
 --   nominee     the last run of this database that a cluster was about to record, XOR that cluster
 --   nominator   the run that the cluster had recorded then, XOR the cluster
+--   subscribed  1 if a subscription was made here since the last release
+create sequence subscribed minvalue 0;
 create sequence released minvalue -9223372036854775808;
 create sequence wanted minvalue -9223372036854775808;
 create sequence holder minvalue -9223372036854775808;
@@ -34,14 +36,15 @@ create function release_to(cluster bigint, lineage bigint) returns void language
 set search_path from current as $$
 begin
   perform nominate(cluster, this_run());
-  perform set_succession('{holder,lineage,released,wanted}', array[cluster, lineage, this_run(), this_run()]);
+  perform set_succession('{holder,lineage,subscribed,released,wanted}',
+    array[cluster, lineage, 0, this_run(), this_run()]);
 end $$;
 
 -- The operator's word that no cache server reads another database in this one's place.
 create function release() returns void language plpgsql set search_path from current as $$
 begin
   perform outwait_leases(spare_open => false) where not is_released();
-  perform set_succession('{released,wanted}', array[this_run(), this_run()]);
+  perform set_succession('{subscribed,released,wanted}', array[0, this_run(), this_run()]);
 end $$;
 
 -- The cluster reads another database, so the fronted tables here take no more writes.
@@ -50,14 +53,14 @@ begin
   perform set_succession('{released}', '{-1}');
 end $$;
 
--- A subscription fills a copy that was loaded from a dump long before that takes its original's place.
--- Another may then keep the retired original up to date.
+-- A subscription fills a copy long before that takes its original's place, or keeps the original up to date afterwards.
+-- One that a promoted standby has inherited brings rows that no cache hears of, and waits like any writer.
 create function await_release_of_rows() returns void language plpgsql as $$
 begin
   if is_released() then return; end if;
   if exists (select from pg_stat_get_subscription(null) where pid = pg_backend_pid())
       and (pg_sequence_last_value('lineage') >> 32 is distinct from ({origin}) >> 32
-        or pg_sequence_last_value('released') = -1) then
+        or pg_sequence_last_value('subscribed') = 1 or pg_sequence_last_value('released') = -1) then
     return;
   end if;
   perform await_release();
