@@ -5,6 +5,7 @@ import dev.rangefence.core.internal.Raw;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -22,8 +23,8 @@ public final class KeyCensus implements Closeable {
 
   private final Buckets buckets;
 
-  public KeyCensus() throws IOException {
-    buckets = new Buckets(BUCKETS);
+  public KeyCensus(Path folder) throws IOException {
+    buckets = new Buckets(BUCKETS, folder);
   }
 
   public void addFromSource(Key key) {

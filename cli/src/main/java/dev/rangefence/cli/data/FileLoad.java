@@ -1,7 +1,6 @@
 package dev.rangefence.cli.data;
 
 import dev.rangefence.cli.common.Target;
-import dev.rangefence.control.admin.ImportMarks;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -99,7 +98,7 @@ final class FileLoad implements Load.Filler {
 
   @Override
   public List<Key> marks() {
-    return own.stream().map(file -> ImportMarks.of(file.digest().sum())).toList();
+    return own.stream().flatMap(file -> file.marks().stream()).toList();
   }
 
   @Override
@@ -136,7 +135,7 @@ final class FileLoad implements Load.Filler {
 
   /** The files have been read back by name, which shows no key that none of them has. */
   private void requireNoStranger(Load load) throws IOException {
-    try (KeyCensus keys = new KeyCensus()) {
+    try (KeyCensus keys = new KeyCensus(scratch.folder())) {
       Share.ALL.forEach(
           files.size(),
           THREADS,

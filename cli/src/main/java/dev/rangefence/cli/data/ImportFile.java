@@ -4,6 +4,7 @@ import dev.rangefence.cli.data.LineReader.Entry;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -45,8 +46,8 @@ record ImportFile(String name, Opener opener, boolean partial) {
   }
 
   /** A run that stops then leaves no value that the file replaces, for the next one to keep. */
-  Predicate<Entry> lastLines(long entries, String stateIfWrong) throws IOException {
-    return new LastLines(entries, taker -> read(taker, stateIfWrong))::isLast;
+  Predicate<Entry> lastLines(long entries, Path scratch, String stateIfWrong) throws IOException {
+    return new LastLines(entries, scratch, taker -> read(taker, stateIfWrong))::isLast;
   }
 
   String changed() {

@@ -6,16 +6,20 @@ import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LastLinesTest {
+  @TempDir private static Path scratch;
+
   /** The larger number gives many buckets. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2_000_000})
@@ -29,7 +33,7 @@ class LastLinesTest {
       entries.add(entry);
       last.put(entry.key(), entry);
     }
-    LastLines lines = new LastLines(expectedEntries, entries::forEach);
+    LastLines lines = new LastLines(expectedEntries, scratch, entries::forEach);
 
     entries.removeIf(entry -> !lines.isLast(entry));
     assertThat(new HashSet<>(entries)).isEqualTo(new HashSet<>(last.values()));

@@ -7,6 +7,7 @@ import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.AdminMessage.SetController;
+import dev.rangefence.control.admin.Loading;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.leader.Adoption;
 import dev.rangefence.controller.leader.Leader;
@@ -88,6 +89,7 @@ public final class Controller {
   private final VoterChanges voterChanges;
   private volatile Supplier<CompletableFuture<List<String>>> outdatedNodes =
       () -> completedFuture(List.of());
+  private volatile Runnable onTakingCluster = () -> {};
   private @Nullable Leader leader;
   private volatile @Nullable StorageWitness witness;
 
@@ -186,6 +188,11 @@ public final class Controller {
     outdatedNodes = outdated;
   }
 
+  /** Runs the task whenever this controller creates or recovers a cluster. */
+  void whenTakingCluster(Runnable task) {
+    onTakingCluster = task;
+  }
+
   /** Hears what a storage node remembers, and says what it is to remember now. For any thread. */
   public ControllerLog exchangeLog(ControllerLog remembered) {
     logWitnesses.hear(new LogPoint(remembered.term(), remembered.index()));
@@ -233,6 +240,11 @@ public final class Controller {
     StorageWitness leading = witness;
     String objection = leading == null ? null : leading.databaseCheck().objection();
     return objection == null ? halt.advice() : objection;
+  }
+
+  /** Says so while the cluster answers no application (I9). For any thread. */
+  Optional<String> closure() {
+    return Optional.of(Loading.CLOSED).filter(_ -> machine.state().closed());
   }
 
   /** What of storage does not answer this controller, if it leads. For any thread. */
@@ -532,6 +544,11 @@ public final class Controller {
       List<Address> some =
           addresses().stream().limit(Affiliation.SignOfLife.MAX_CONTROLLERS).toList();
       affiliation.note(cluster, new Affiliation.SignOfLife(wallMillis, some));
+    }
+
+    @Override
+    public void onTakingCluster() {
+      onTakingCluster.run();
     }
 
     @Override

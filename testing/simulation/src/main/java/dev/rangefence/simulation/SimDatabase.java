@@ -34,6 +34,12 @@ final class SimDatabase {
   /** Whether the former primary answers a recovery. */
   boolean formerAnswers;
 
+  /** Whether a new login would lead to another server than the open connections do. */
+  boolean nameHasMoved;
+
+  /** The instance that the name has moved away from, if any. */
+  long left = -1;
+
   /** The processes that cannot reach it. */
   final Set<String> cutOff = new HashSet<>();
 

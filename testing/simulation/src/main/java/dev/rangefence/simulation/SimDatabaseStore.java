@@ -216,6 +216,16 @@ record SimDatabaseStore(SimDatabase database, String process, Gate gate, Loop lo
   }
 
   @Override
+  public CompletableFuture<Boolean> isStillNamed(long instance) {
+    return database.nameHasMoved ? roundTrip(() -> false) : completedFuture(true);
+  }
+
+  @Override
+  public boolean hasNameLeft(long instance) {
+    return instance == database.left;
+  }
+
+  @Override
   public void review(long instance) {
     // No standby comes or goes.
   }

@@ -6,12 +6,10 @@ import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.state.Range;
-import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -72,6 +70,8 @@ final class Stakes implements GuardInstaller.Listener {
 
   /** Yields the new stakes' token as soon as it is issued. */
   CompletableFuture<Token> renew() {
+    // Older controllers would take the very next token for their own, which a move had borrowed.
+    leaderTerm.commit(new Command.TakeFloor());
     return leaderTerm
         .commit(new Command.TakeFloor())
         .thenApply(floor -> {
