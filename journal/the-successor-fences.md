@@ -79,6 +79,7 @@ No read through the gateway failed in either run, which also went from 0.5.0 to 
 ## What went
 
 The canvass, its sharing through `application_name`, the glances over kept sessions, the proof by a cancel request, and a lease's age. No answer now depends on how fast a login is.
+Their tests went with them, and so did the model's eight planted bugs of the canvass. `VisitsTest` now bounds the logins: twenty servers make about seven a second at each host, where sharing made two or three, and a hundred make 36, where it made about 10.
 The code did not shrink: choosing an heir and the SQL of the fence are longer than what went.
 
 ## What stays open

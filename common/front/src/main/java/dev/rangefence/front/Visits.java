@@ -56,7 +56,9 @@ final class Visits implements AutoCloseable {
           call.drainPermits();
           succession.visit(host, Thread::sleep);
           Thread.sleep(LEAST_PAUSE_MILLIS);
-          var _ = call.tryAcquire(furtherMillis(register.servers(), ThreadLocalRandom.current()), MILLISECONDS);
+          var _ =
+              call.tryAcquire(
+                  furtherMillis(register.servers(), ThreadLocalRandom.current()), MILLISECONDS);
         }
       } catch (InterruptedException closed) {
         // Another server releases the database.

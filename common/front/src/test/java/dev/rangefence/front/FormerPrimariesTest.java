@@ -226,6 +226,15 @@ final class FormerPrimariesTest extends Stage {
   }
 
   @Test
+  void aWriterGivesUpItsConnectionIfTheDatabaseHasNoOther() throws Exception {
+    standby.promote();
+    Session writer = at(standby);
+    assertThatThrownBy(() -> writer.run(REVOKE)).hasMessageStartingWith("ERROR");
+    standby.sql("alter database " + databaseName + " connection limit 1");
+    assertThatThrownBy(() -> writer.run(REVOKE)).hasMessageContainingAll("FATAL", FENCED);
+  }
+
+  @Test
   void otherTablesTakeWritesMeanwhile() throws Exception {
     standby.promote();
     Session session = at(standby);
