@@ -82,6 +82,8 @@ The canvass, its sharing through `application_name`, the glances over kept sessi
 Their tests went with them, and so did the model's eight planted bugs of the canvass. `VisitsTest` now bounds the logins: twenty servers make about seven a second at each host, where sharing made two or three, and a hundred make 36, where it made about 10.
 The code did not shrink: choosing an heir and the SQL of the fence are longer than what went.
 
+We planted six bugs in the code, such as no wait before the release and no fence at all, and `FormerPrimariesTest` failed for each. The simulation has only the stored key, with two planted bugs. The choice of an heir and the SQL are beyond its seeds.
+
 ## What stays open
 
 - **Commits on a former primary** after its successor's release are not shown. A server that sees it fails its reads, but one that is cut off from it cannot. A database cannot tell a cluster that has left from one that is down, and commits must go on while it is down.
