@@ -16,4 +16,4 @@ An independent test of 0.5.0 promoted standbys under real processes, revoked a g
 The cause is one: each server decided by its own timing and memory, and the successor waited for none of them. Now [the successor fences](../the-successor-fences.md).
 
 The test's nine runs hold. In three of them the cluster cannot reach the successor, so the revocation is now refused, which their scripts took for a fault of their own.
-[The patch](../scripts/fronted-primaries.patch) has them check that the refusal changed nothing, get the revocation through, and then judge the reads as before. They still fail on 0.5.0.
+[The patch](../scripts/fronted-primaries.patch) has them check that the refusal changed nothing, get the revocation through, and then judge the reads as before. On 0.5.0 the revocation succeeds, so the added branch is not taken. We did not run the patched scripts there.
