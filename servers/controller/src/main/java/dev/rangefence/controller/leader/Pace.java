@@ -87,7 +87,8 @@ final class Pace {
 
   /** Most servers must be far less late, and free to take its ranges. */
   private boolean isOutlier(ServerRecord server) {
-    List<ServerRecord> present = leases.all().stream().filter(it -> leases.isPresent(it) && !leases.isDrained(it)).toList();
+    List<ServerRecord> present =
+        leases.all().stream().filter(it -> leases.isPresent(it) && !leases.isDrained(it)).toList();
     Duration limit = server.report.lag().dividedBy(TIMES_THE_MEDIAN);
     long roomy =
         present.stream()
