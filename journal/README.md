@@ -351,6 +351,7 @@ For the product as it is today, read [the manual](../README.md#documentation).
 | [The scripts of the old bugs, run on 0.5.0](the-old-bugs-scripts-on-0.5.0.md) | Record |
 | [Where the missed limits went](where-the-missed-limits-went.md) | Record |
 | [A test run that starts with Maven](a-test-run-that-starts-with-maven.md) | Shipped |
+| [Independent tests of 0.5.0, and of the first fixes for 0.6.0](independent-tests-of-the-first-fixes.md) | Record |
 
 ## Measuring
 
