@@ -481,3 +481,4 @@ The statuses are model-labelled, from the entries, the changelog and the tests t
 | [The upgrade scenario failed on a busy host](two-histories-of-one-clock.md) | Fixed |
 | [Two tests checked less than they said](two-lenient-tests.md) | Fixed |
 | [`verify front` lost its PgBouncer](a-look-at-a-port-stops-pgbouncer.md) | Fixed |
+| [A planted bug that few seeds caught](a-planted-bug-that-few-seeds-caught.md) | Fixed |
