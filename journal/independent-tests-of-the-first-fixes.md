@@ -35,9 +35,11 @@ The first run of the merged fixes failed four jobs.
 - `rolling-restart` failed one read, while builds and seeds ran beside it at idle priority. We had assumed that those would disturb nothing. It failed once more beside a build, where 0.5.0 passed.
   On an otherwise idle machine, two runs of each release side by side all passed, with the same CPU time for each role, and longest outages of 3.5 and 4.3 s against 4.6 and 4.5 s for 0.5.0. The scenario has little slack in either: reads take 2 to 3 s at p99 in its first seconds.
 
-## Not tried
+Of the 26 scripts of the known losses and wrong answers, 22 hold unchanged on the merged fixes. The other four meet a new refusal and cannot tell, so they need the patches in [scripts](scripts).
 
-- `verify operators --episode recreated` was rewritten for servers that follow no other cluster. Its one run, on three cores, had an outage of 31.6 s.
+## Not tried, or not passing
+
+- `verify operators --episode recreated` was rewritten for servers that follow no other cluster. It has not passed yet, and CI does not run it. On three cores it had an outage of 31.6 s. On eight, the longest was 4.8 s, but an old client's call failed with a timeout, and not with the advice to restart it.
 - Two checks of the users' floor have only unit tests, and the simulation does not cover it.
 - The adapted scripts of fronted primaries were not run on 0.5.0.
 - No cluster of separate machines ran the new placement of ranges.
